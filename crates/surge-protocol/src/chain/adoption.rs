@@ -1,7 +1,7 @@
 //! Adoption: fetches the bodies of verified headers, checks their certificates, and tracks the
 //! selected tip. Unless execution is deferred, a checked block is adopted only once it is executed.
 
-use std::{collections::BTreeSet, mem};
+use std::mem;
 
 use surge_consensus::{
     AdoptedBlock, BlockBody, BlockHash, Header, Height, PraosState, adopt_block,
@@ -30,27 +30,55 @@ pub(super) fn list_candidates(
     targets: impl Iterator<Item = BlockHash>,
     snapshot_height: Height,
 ) -> Vec<Candidate> {
-    let (mut candidates, mut visited) = (Vec::new(), BTreeSet::new());
-    for target in targets {
-        let unexecuted = Vec::from_iter(tree.iter_ancestry(&target).zip(0..).take_while(
-            |(header, _)| {
-                header.height > snapshot_height
-                    && tree.get_applied(&header.hash()).is_none()
-                    && visited.insert(header.hash())
-            },
-        ));
-        let unadopted_count =
-            unexecuted.partition_point(|(header, _)| !tree.is_adopted(&header.hash()));
-        let (unadopted, adopted) = unexecuted.split_at(unadopted_count);
-        let oldest = [adopted, unadopted]
-            .into_iter()
-            .flat_map(|blocks| blocks.iter().rev().take(MAX_PREFETCH_BLOCK_COUNT));
-        candidates.extend(oldest.map(|&(header, depth)| Candidate {
+    let (mut candidates, mut earlier_targets) = (Vec::new(), Vec::new());
+    for target in targets.filter_map(|hash| tree.get_header(&hash)) {
+        let unexecuted_height = find_partition_height(tree, target, |header| {
+            header.height <= snapshot_height
+                || tree.get_applied(&header.hash()).is_some()
+                || (earlier_targets.iter()).any(|&earlier| tree.is_ancestor(header.hash(), earlier))
+        });
+        if unexecuted_height > target.height {
+            continue;
+        }
+        let unadopted_height =
+            find_partition_height(tree, target, |header| tree.is_adopted(&header.hash()))
+                .max(unexecuted_height);
+        let oldest = [
+            unexecuted_height..unadopted_height,
+            unadopted_height..target.height + 1,
+        ]
+        .into_iter()
+        .flat_map(|heights| heights.take(MAX_PREFETCH_BLOCK_COUNT))
+        .filter_map(|height| tree.find_ancestor(&target.hash(), height));
+        candidates.extend(oldest.map(|header| Candidate {
             header: header.clone(),
-            depth,
+            depth: target.height - header.height,
         }));
+        earlier_targets.push(target.hash());
     }
     candidates
+}
+
+/// Returns the height after the ancestors of `target` that satisfy `is_in_prefix`, which must hold
+/// for the parent of every header for which it holds.
+fn find_partition_height(
+    tree: &BlockTree,
+    target: &Header,
+    is_in_prefix: impl Fn(&Header) -> bool,
+) -> Height {
+    let (mut start, mut end) = (tree.root().height + 1, target.height + 1);
+    while start < end {
+        let middle = start.midpoint(end);
+        if tree
+            .find_ancestor(&target.hash(), middle)
+            .is_some_and(&is_in_prefix)
+        {
+            start = middle + 1;
+        } else {
+            end = middle;
+        }
+    }
+    start
 }
 
 impl Chain {
@@ -79,11 +107,10 @@ impl Chain {
         if previous_tip == tip {
             return;
         }
-        let previous_hashes =
-            BTreeSet::from_iter(self.tree.iter_ancestry(&previous_tip).map(Header::hash));
         let ancestry = self.tree.iter_ancestry(&tip);
-        let new_headers =
-            Vec::from_iter(ancestry.take_while(|header| !previous_hashes.contains(&header.hash())));
+        let new_headers = Vec::from_iter(
+            ancestry.take_while(|header| !self.tree.is_ancestor(header.hash(), previous_tip)),
+        );
         for header in new_headers.into_iter().rev() {
             effects.notify(Notification::BlockAdopted(header.clone()));
         }

@@ -79,7 +79,7 @@ impl Chain {
             .find_block_above(header.height)
             .is_none()
             || (self.required_history.find_linked_tip(&self.tree))
-                .is_some_and(|tip| self.is_ancestor(*hash, tip))
+                .is_some_and(|tip| self.tree.is_ancestor(*hash, tip))
     }
 
     /// Returns the last time at which the node learned an ancestor of a required block.

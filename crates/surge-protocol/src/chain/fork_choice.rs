@@ -31,11 +31,6 @@ impl Chain {
             .collect()
     }
 
-    pub(super) fn is_ancestor(&self, ancestor: BlockHash, block: BlockHash) -> bool {
-        ancestor == block
-            || (self.tree.iter_ancestry(&block)).any(|header| header.parent_hash == ancestor)
-    }
-
     fn select_heaviest_tip(&self) -> BlockHash {
         let longest = self.tree.select_tip(self.base, self.adopted_tip);
         let get_height = |hash| {
@@ -45,9 +40,9 @@ impl Chain {
         };
         (self.checkpoints.nominee)
             .filter(|&nominee| {
-                !self.is_ancestor(nominee, longest)
+                !self.tree.is_ancestor(nominee, longest)
                     && self.tree.is_adopted(&nominee)
-                    && self.is_ancestor(self.base, nominee)
+                    && self.tree.is_ancestor(self.base, nominee)
             })
             .map(|nominee| self.tree.select_tip(nominee, self.adopted_tip))
             .filter(|&tip| get_height(tip) + NOMINEE_WEIGHT >= get_height(longest))
@@ -71,12 +66,12 @@ impl Chain {
         // A snapshot must extend the confirmed block, so a node that skips first leaves every fork
         // that finality has ruled out. What remains is final, and deep on the voters' chain.
         let final_prefix = (self.is_awaiting_snapshot() && self.tree.contains(&finalized.block))
-            .then(|| self.tree.create_view(finalized.block));
+            .then(|| self.tree.create_view(finalized.block, &self.view));
         let final_height = final_prefix.as_ref().map(|view| view.tip().height);
         let tip = final_prefix.map_or_else(|| self.select_heaviest_tip(), |view| view.tip().hash);
         self.set_adopted_tip(effects, tip);
-        self.missing_nominee = nominee.filter(|&nominee| !self.is_ancestor(nominee, tip));
-        let view = self.tree.create_view(tip);
+        self.missing_nominee = nominee.filter(|&nominee| !self.tree.is_ancestor(nominee, tip));
+        let view = self.tree.create_view(tip, &self.view);
         if view.tip().hash != self.view.tip().hash
             || view.confirmed.hash != self.view.confirmed.hash
         {

@@ -41,6 +41,7 @@ use crate::{
     ChainPoint, ChainView, Effects, JobId, PeerId, Priority, RecoveredState,
     diffusion::{Demand, Diffusion},
     endorsement::Endorsement,
+    peers::PeerClass,
 };
 
 /// How often headers that nothing refers to are removed from the tree.
@@ -198,7 +199,13 @@ impl Chain {
         self.required_history.remove_peer(peer);
     }
 
-    pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: ChainMessage) {
+    pub fn handle_message(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        class: PeerClass,
+        message: ChainMessage,
+    ) {
         if matches!(message, ChainMessage::Tip(tip) if self.required_history.detect_conflict(tip)) {
             return;
         }
@@ -218,14 +225,17 @@ impl Chain {
                 from_height,
                 target,
             } => {
-                self.header_server.handle_request(
-                    effects,
-                    tree,
-                    &self.view,
-                    peer,
-                    from_height,
-                    target,
-                );
+                if let Some(allowance) = self.header_server.find_allowance(effects, peer, class) {
+                    header_server::serve_headers(
+                        effects,
+                        allowance,
+                        tree,
+                        &self.view,
+                        peer,
+                        from_height,
+                        target,
+                    );
+                }
             }
             ChainMessage::Headers(headers) => {
                 // Header sync may have asked the same peer for the same range, if that extends the tree.
@@ -380,16 +390,8 @@ impl Chain {
             _ => (self.base, self.get_adopted_header()),
         };
         // A block that loses a tie may still get a child, which then needs no second fetch.
-        let is_competing = |header: &&Header| {
-            tip.is_none_or(|tip| header.height >= tip.height && header.hash() != tip.hash())
-        };
-        // Finding the descendants visits every unconfirmed block, and is rarely needed.
-        let competitor = (self
-            .tree
-            .iter_from_height(tip.map_or(0, |header| header.height)))
-        .find(is_competing);
-        let descendants = competitor.map_or_else(Vec::new, |_| self.tree.collect_descendants(base));
-        let competing = descendants.into_iter().rev().filter(is_competing);
+        let leaves = self.tree.iter_leaves(tip.map_or(0, |header| header.height));
+        let competing = leaves.filter(|header| self.tree.is_ancestor(base, header.hash()));
         let adopted_tip = tip.map(Header::hash).into_iter();
         let targets = adopted_tip
             .chain(competing.map(Header::hash))

@@ -1,5 +1,8 @@
 //! The tree of verified headers and applied blocks that descend from the confirmed block.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     iter,
@@ -38,6 +41,8 @@ enum EntryState {
 struct Entry {
     header: Header,
     state: EntryState,
+    /// The ancestor at [`get_skip_height`], unless it was confirmed before the insertion.
+    skip_hash: Option<BlockHash>,
 }
 
 /// Every entry's parent is the root or another entry, and an applied entry's parent is applied.
@@ -49,6 +54,10 @@ pub(super) struct BlockTree {
     entries: BTreeMap<BlockHash, Entry>,
     /// The keys of `entries`, parents before children.
     heights: BTreeSet<(Height, BlockHash)>,
+    /// Those of `heights` that are adopted.
+    adopted_heights: BTreeSet<(Height, BlockHash)>,
+    /// Those of `heights` that have no child.
+    leaves: BTreeSet<(Height, BlockHash)>,
     invalid_hashes: IndexSet<BlockHash>,
 }
 
@@ -59,6 +68,8 @@ impl BlockTree {
             root,
             entries: BTreeMap::new(),
             heights: BTreeSet::new(),
+            adopted_heights: BTreeSet::new(),
+            leaves: BTreeSet::new(),
             invalid_hashes: IndexSet::new(),
         }
     }
@@ -146,6 +157,36 @@ impl BlockTree {
         keys.filter_map(|(_, hash)| self.get_header(hash))
     }
 
+    /// Iterates over the childless headers at `min_height` and above, highest first.
+    pub fn iter_leaves(&self, min_height: Height) -> impl Iterator<Item = &Header> {
+        let keys = self.leaves.range((min_height, BlockHash::default())..);
+        keys.rev().filter_map(|(_, hash)| self.get_header(hash))
+    }
+
+    /// Returns the header at `height` in [`Self::iter_ancestry`], in polylogarithmic time.
+    pub fn find_ancestor(&self, hash: &BlockHash, height: Height) -> Option<&Header> {
+        let mut entry = self.entries.get(hash)?;
+        while entry.header.height > height {
+            let skip_hash = entry
+                .skip_hash
+                .filter(|_| get_skip_height(entry.header.height) >= height);
+            entry = self
+                .entries
+                .get(&skip_hash.unwrap_or(entry.header.parent_hash))?;
+        }
+        (entry.header.height == height).then_some(&entry.header)
+    }
+
+    /// Returns whether `block` equals or descends from `ancestor`.
+    pub fn is_ancestor(&self, ancestor: BlockHash, block: BlockHash) -> bool {
+        match self.get_header(&ancestor) {
+            Some(header) => {
+                self.find_ancestor(&block, header.height).map(Header::hash) == Some(ancestor)
+            }
+            None => ancestor == block || ancestor == self.root.hash && self.contains(&block),
+        }
+    }
+
     /// Returns the headers that descend from `ancestor`, parents before children.
     pub fn collect_descendants(&self, ancestor: BlockHash) -> Vec<&Header> {
         let height = self
@@ -182,18 +223,27 @@ impl BlockTree {
             Entry {
                 header: header.clone(),
                 state,
+                skip_hash: self
+                    .find_ancestor(&header.parent_hash, get_skip_height(header.height))
+                    .map(Header::hash),
             },
         );
+        self.leaves.remove(&(header.height - 1, header.parent_hash));
+        self.leaves.insert((header.height, hash));
         self.heights.insert((header.height, hash));
         Ok(true)
     }
 
     /// Records that a block with an adopted parent has a valid body and valid certificates.
     pub fn insert_checked(&mut self, block: AdoptedBlock) {
-        if let Some(entry) = self.entries.get_mut(&block.header.hash())
+        let (height, hash) = (block.header.height, block.header.hash());
+        if let Some(entry) = self.entries.get_mut(&hash)
             && let EntryState::Verified(praos) = &entry.state
         {
             entry.state = EntryState::Checked(praos.clone(), block);
+        }
+        if self.get_checked(&hash).is_some() && self.is_adopted(&hash) {
+            self.adopted_heights.insert((height, hash));
         }
     }
 
@@ -203,6 +253,7 @@ impl BlockTree {
         let Some(entry) = self.entries.get_mut(&block.hash) else {
             return false;
         };
+        self.adopted_heights.insert((block.height, block.hash));
         entry.state = EntryState::Applied(block);
         true
     }
@@ -238,8 +289,14 @@ impl BlockTree {
 
     /// Returns the tip of the best adopted chain through `base`. A tie keeps `current_tip`.
     pub fn select_tip(&self, base: BlockHash, current_tip: BlockHash) -> BlockHash {
-        let mut candidates = self.collect_descendants(base);
-        candidates.retain(|header| self.is_adopted(&header.hash()));
+        let mut descendants = (self.adopted_heights.iter().rev())
+            .filter(|&&(_, hash)| self.is_ancestor(base, hash))
+            .filter_map(|(_, hash)| self.get_header(hash))
+            .peekable();
+        let max_height = descendants.peek().map(|header| header.height);
+        let mut candidates =
+            Vec::from_iter(descendants.take_while(|header| Some(header.height) == max_height));
+        candidates.reverse();
         let current = candidates
             .iter()
             .copied()
@@ -254,13 +311,21 @@ impl BlockTree {
         best.map_or(base, Header::hash)
     }
 
-    /// Returns the chain of the applied blocks in the ancestry of `hash`.
-    pub fn create_view(&self, hash: BlockHash) -> ChainView {
-        let ancestry = self.iter_ancestry(&hash);
-        let mut unconfirmed: Vec<_> = ancestry
-            .filter_map(|header| self.get_applied(&header.hash()).cloned())
+    /// Returns the chain of the applied blocks in the ancestry of `hash`. It copies the part that
+    /// `previous` has instead of looking up each block.
+    pub fn create_view(&self, hash: BlockHash, previous: &ChainView) -> ChainView {
+        let mut blocks = (self.iter_ancestry(&hash))
+            .filter_map(|header| self.get_applied(&header.hash()))
+            .peekable();
+        let new_blocks = Vec::from_iter(iter::from_fn(|| {
+            blocks.next_if(|block| !previous.contains_block(block))
+        }));
+        let common_heights = self.root.height + 1..=blocks.peek().map_or(0, |block| block.height);
+        let common_blocks = common_heights.filter_map(|height| previous.get_block(height));
+        let unconfirmed = common_blocks
+            .chain(new_blocks.into_iter().rev())
+            .cloned()
             .collect();
-        unconfirmed.reverse();
         ChainView {
             confirmed: self.root.clone(),
             unconfirmed,
@@ -291,7 +356,17 @@ impl BlockTree {
 
     fn retain_entries(&mut self, is_retained: impl Fn(&BlockHash) -> bool) {
         self.entries.retain(|hash, _| is_retained(hash));
-        self.heights
-            .retain(|(_, hash)| self.entries.contains_key(hash));
+        for keys in [&mut self.heights, &mut self.adopted_heights] {
+            keys.retain(|(_, hash)| self.entries.contains_key(hash));
+        }
+        self.leaves = self.heights.clone();
+        for Entry { header, .. } in self.entries.values() {
+            self.leaves.remove(&(header.height - 1, header.parent_hash));
+        }
     }
+}
+
+/// Clears the lowest set bit, so that any height is within the square of its bit count in skips.
+fn get_skip_height(height: Height) -> Height {
+    height & (height - 1)
 }

@@ -243,7 +243,8 @@ impl Node {
                 if let ChainMessage::Header(header) = &message {
                     self.endorsement.answer_header(effects, peer, header);
                 }
-                self.chain.handle_message(effects, peer, message)
+                self.chain
+                    .handle_message(effects, peer, self.peers.get_class(peer), message)
             }
             Message::Endorsement(EndorsementMessage::FollowUp(follow_up)) => {
                 self.route_follow_up(Some(peer), follow_up)

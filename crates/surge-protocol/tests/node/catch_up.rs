@@ -174,3 +174,29 @@ fn node_without_bundles_relays_only_compact_segments_and_not_for_long() {
         );
     }
 }
+
+#[test]
+fn pool_is_served_the_headers_of_four_hours_within_40_s_and_little_more() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let blocks = harness.create_fork(&harness.get_tip(), 32);
+    harness.announce_tip(&blocks[31]);
+    for _ in 0..400 {
+        harness.send_message(ChainMessage::GetHeaders {
+            from_height: 1,
+            target: blocks[31].hash,
+        });
+        harness.run_for_ms(100);
+    }
+    let counts = harness
+        .chain_messages
+        .iter()
+        .map(|(_, message)| match message {
+            ChainMessage::Headers(headers) => headers.len(),
+            _ => 0,
+        });
+    let header_count: usize = counts.sum();
+    assert!(
+        (5_760..8_000).contains(&header_count),
+        "{header_count} headers"
+    );
+}
