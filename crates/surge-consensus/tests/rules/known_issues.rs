@@ -58,7 +58,7 @@ fn certified_eb_applies_although_the_committing_body_is_void() {
     );
 }
 
-/// On an idle chain, such a transaction fits no body and is too small to switch the lane on.
+/// Such a transaction fits no body, so it never lands if only ranking blocks may carry it.
 #[test]
 #[should_panic(expected = "max_transaction_work above max_body_ns is accepted")]
 fn parameters_let_a_body_carry_the_costliest_transaction() {

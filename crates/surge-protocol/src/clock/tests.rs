@@ -1,5 +1,3 @@
-mod known_issues;
-
 use surge_consensus::{ChainRule, testing::TestNetwork};
 
 use super::*;
@@ -208,4 +206,16 @@ fn minority_pool_with_more_stake_than_all_its_peers_yields_to_the_sampled_ones()
         fixture.run_for(1, HOUR_MS);
         assert_eq!(fixture.clock.find_problem(), expected);
     }
+}
+
+#[test]
+fn relays_outvote_the_wrong_clock_of_their_producer() {
+    // Relays share the stake of their producer.
+    let mut fixture = Fixture::new(24 * HOUR_MS, &[(OWN_WEIGHT.stake / 2, true, 0); 2]);
+    fixture.run_for(20, 24 * HOUR_MS);
+    assert_eq!(
+        fixture.clock.find_problem(),
+        Some(Problem::ClockDisagreement),
+        "the producer ignores the clocks of its relays"
+    );
 }

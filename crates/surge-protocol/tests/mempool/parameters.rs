@@ -2,6 +2,7 @@
 
 use surge_consensus::{ChainRule, testing::TestNetwork};
 use surge_ledger::{ExUnits, costly::CostlyScript};
+use surge_protocol::SubmitError;
 
 use crate::node::*;
 
@@ -40,4 +41,26 @@ fn lowest_budget_rate_still_releases_payments_to_ranking_blocks() {
     }
     node.advance_seconds(1);
     assert_eq!(node.select_body(40_000), collect_ids(&payments));
+}
+
+#[test]
+fn the_lowest_budget_rate_leaves_ranking_blocks_usable() {
+    let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {
+        genesis.parameters.budget_rate_bytes_s = 1
+    });
+    let mut node = TestNode::new(&network);
+    for payment in create_payments(&network, 0..10) {
+        let result = node.submit_transaction(&payment);
+        assert!(matches!(
+            result,
+            Ok(()) | Err(SubmitError::Overloaded { .. })
+        ));
+    }
+    node.advance_seconds(60);
+    let sealed_ids = std::collections::BTreeSet::from_iter(node.get_sealed_ids());
+    assert_eq!(
+        sealed_ids.len(),
+        10,
+        "payments were not released within a minute"
+    );
 }

@@ -1,6 +1,5 @@
 //! Discovery, peer selection and the sharing of inbound slots.
 
-mod known_issues;
 mod network;
 
 use std::collections::BTreeSet;
@@ -402,4 +401,37 @@ fn small_pools_that_advertise_a_relay_take_at_most_half_of_its_slots_and_yield_t
             .count(),
         5
     );
+}
+
+#[test]
+fn relay_with_full_inbound_slots_accepts_its_own_producer() {
+    const RELAY: usize = 1;
+    let mut stakes = vec![100; 40];
+    stakes[RELAY] = 0;
+    let mut network = Network::with_stakes(&stakes, |node, settings| {
+        settings.bootstrap_addresses = (RELAY..4).map(get_address).collect();
+        settings
+            .relay_addresses
+            .extend((node == 0).then(|| get_address(RELAY)));
+    });
+    network.run_for(30);
+    assert_eq!(network.list_neighbors()[0], [RELAY]);
+    for _ in 0..8 {
+        network.start_partition(1);
+        network.run_for(5);
+        // Other pools replace their lost peers, and one of them takes the free slot.
+        for (peer, (dialer, listener)) in network.links.clone() {
+            if dialer != RELAY && listener != RELAY {
+                network.close_link(peer, std::time::Duration::ZERO);
+            }
+        }
+        network.run_for(25);
+        network.partition_index = 0;
+        network.run_for(60);
+        assert_eq!(
+            network.list_neighbors()[0],
+            [RELAY],
+            "the producer has no connection to its relay after 60 s"
+        );
+    }
 }
