@@ -10,4 +10,4 @@
 
 **Cost.** A payment that was still queued at a restart can no longer be replaced, because its record does not tell. A node is ready only after the load, whose job now has the priority of an answer.
 
-**Tests.** `a_bundled_payment_cannot_be_replaced_after_a_restart` and `a_cheaper_rival_is_refused_until_an_admission_is_loaded_and_revalidated` fail without the fix.
+**Tests.** `node_is_not_ready_until_it_has_loaded_its_admissions`, `a_bundled_payment_cannot_be_replaced_after_a_restart` and `a_cheaper_rival_is_refused_until_an_admission_is_loaded_and_revalidated` fail without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** An expiry whose bytes were deleted is neither revived nor made final by the node. No bounded node can keep every free transaction for good, and the only alternative is to refuse honest ones. A flood that fills four times the limit before any later block is confirmed still causes refusals until one is.
 
-**Tests.** `expiries_that_never_become_final_hold_a_bounded_share_of_memory_and_disk` fails without the fix.
+**Tests.** `expiries_that_never_become_final_hold_a_bounded_share_of_memory_and_disk` and `an_expiry_without_bytes_keeps_its_status_but_is_not_resumed` fail without the fix.

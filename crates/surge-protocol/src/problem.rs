@@ -60,6 +60,8 @@ pub enum Problem {
     HistoryMissing(HistorySource, Height),
     #[error("{0} names a block at height {1}, but the peers' chain, or the confirmed one in data_directory, does not lead to it; {remedy}", remedy = .0.get_remedy())]
     HistoryConflict(HistorySource, Height),
+    #[error("the node is reading its pending transactions from disk, so it admits no others")]
+    LoadingAdmissions,
     #[error("confirmation has paused, because less than 75% of stake votes for checkpoints")]
     NoQuorum,
     #[error(

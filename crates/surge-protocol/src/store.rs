@@ -100,9 +100,16 @@ pub struct Admission {
     pub admitted_slot: Slot,
     #[n(2)]
     pub status: AdmissionStatus,
-    /// The signed transaction. Empty once the expiry is final.
+    /// The signed transaction. Empty once the expiry is final, or the node has stopped tracking it.
     #[cbor(n(3), with = "surge_crypto::codec::bytes")]
     pub bytes: Bytes,
+}
+
+impl Admission {
+    /// Returns whether only its status remains, so that a restart does not resume it.
+    pub fn is_closed(&self) -> bool {
+        matches!(&self.status, AdmissionStatus::Expired(expiry) if expiry.is_final || self.bytes.is_empty())
+    }
 }
 
 /// The kinds of consensus message that a pool signs.
@@ -327,7 +334,7 @@ pub struct RecoveredState {
     pub headers: Vec<Header>,
     /// Every readable [`Record::CommittedEb`] above `confirmed`.
     pub committed_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
-    /// Admissions that are neither confirmed nor finally expired.
+    /// Admissions that are neither confirmed nor [closed](Admission::is_closed).
     pub admissions: Vec<Admission>,
     pub justified: Option<CheckpointCertificate>,
     pub finalized: Option<CheckpointCertificate>,

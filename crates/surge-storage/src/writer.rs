@@ -10,9 +10,7 @@ use minicbor::bytes::ByteSlice;
 use surge_consensus::{AppliedBlock, Height};
 use surge_crypto::codec;
 use surge_ledger::{Slot, TransactionId};
-use surge_protocol::{
-    Admission, AdmissionStatus, HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey, Record,
-};
+use surge_protocol::{Admission, HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey, Record};
 
 use crate::committed_ebs::CommittedEbFiles;
 use crate::error::{Result, StorageError};
@@ -217,7 +215,7 @@ impl<'a> BatchBuilder<'a> {
             return Ok(());
         }
         let value = codec::encode(admission);
-        if matches!(&admission.status, AdmissionStatus::Expired(expiry) if expiry.is_final) {
+        if admission.is_closed() {
             // In this order, so that a `Reader` of the incomplete batch finds one of the two.
             self.change_local(LocalChange::InsertExpired(id.as_ref().into(), value.into()));
             self.close_admission(&id);

@@ -120,7 +120,6 @@ fn extract_undecided(
 impl Mempool {
     /// Marks the `admissions` of the previous run for loading, except the expiries beyond their share of memory.
     pub(super) fn register_stored(&mut self, effects: &Effects, mut admissions: Vec<Admission>) {
-        admissions.retain(|admission| !admission.bytes.is_empty());
         admissions.sort_by_key(|admission| admission.admitted_slot);
         let (limits, mut expired_bytes) = (ExpiryLimits::new(effects), 0);
         for Admission {

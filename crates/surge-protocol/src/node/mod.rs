@@ -166,6 +166,7 @@ impl Node {
                 .find_future_signature(&self.config, effects.now),
             self.sync.backfill.find_problem(effects),
             (self.health.progress).check_quorum(effects, self.finality.justified().round),
+            (self.mempool.is_loading_admissions()).then_some(crate::Problem::LoadingAdmissions),
         ];
         let problems = effects.find_stalls().into_iter().chain(problems).flatten();
         if (self.health).update_readiness(effects, &tip.praos, problems) {

@@ -141,6 +141,7 @@ fn prevents_admission(problem: &Problem) -> bool {
             problem,
             Problem::Behind
                 | Problem::BlocksWithheld(_)
+                | Problem::LoadingAdmissions
                 | Problem::DiskFull
                 | Problem::StoreStalled
                 | Problem::StoreUnreadable

@@ -6,8 +6,8 @@ use surge_consensus::{ChainRule, testing::BlockContent};
 use surge_crypto::ed25519;
 use surge_ledger::ProtocolVersion;
 use surge_protocol::{
-    ChainPoint, ClientKey, Event, HistorySource, IsolationCause, PeerId, PeerInfo, Problem,
-    StallCause, SubmissionId, peers::PeerMessage,
+    AdmissionStatus, ChainPoint, ClientKey, Event, HistorySource, IsolationCause, PeerId, PeerInfo,
+    Problem, StallCause, SubmissionId, peers::PeerMessage, testing::create_admission,
 };
 
 use crate::{harness::Harness, sync_status::create_confirmed_chain};
@@ -223,4 +223,21 @@ fn majority_without_a_quorum_is_ready_and_reports_paused_confirmation() {
     assert_eq!(harness.readiness.problems(), [Problem::NoQuorum]);
     harness.finalize_block(&blocks[2]);
     assert_eq!(harness.readiness.problems(), []);
+}
+
+#[test]
+fn node_is_not_ready_until_it_has_loaded_its_admissions() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let payment = harness.network.create_payment(0);
+    (harness.disk).write_records(vec![create_admission(&payment, AdmissionStatus::Pending)]);
+    harness.restart_node(true, ChainPoint::from(&*harness.get_tip()));
+    for _ in 0..200 {
+        harness.disk.fail_read_after(0);
+        harness.run_for_ms(100);
+    }
+    let problem = harness.readiness.check_admission().unwrap_err();
+    assert_eq!(problem.get_cause(), "loading_admissions");
+    assert!(!surge_protocol::Readiness::new([problem]).is_ready());
+    harness.run_for_ms(2_000);
+    assert_eq!(harness.readiness.check_admission(), Ok(()));
 }

@@ -154,6 +154,25 @@ fn admission_ends_confirmed_or_finally_expired() {
 }
 
 #[test]
+fn an_expiry_without_bytes_keeps_its_status_but_is_not_resumed() {
+    let mut fixture = Fixture::new();
+    let payment = fixture.network.create_payment(0);
+    fixture.write_durably(&[create_admission(&payment, AdmissionStatus::Pending)]);
+    fixture.write_durably(&[Record::Admission(surge_protocol::Admission {
+        id: payment.id(),
+        admitted_slot: 1,
+        status: create_expiry(false),
+        bytes: Default::default(),
+    })]);
+    assert_eq!(fixture.restart().admissions.len(), 0);
+    let admission = fixture.database.get_admission(&payment.id()).unwrap();
+    assert_eq!(admission.unwrap().status, create_expiry(false));
+
+    fixture.write_durably(&[create_admission(&payment, AdmissionStatus::Pending)]);
+    assert_eq!(fixture.restart().admissions.len(), 1);
+}
+
+#[test]
 fn only_unreferenced_objects_expire() {
     let mut fixture = Fixture::new();
     let payments = fixture.create_payments(0..3);

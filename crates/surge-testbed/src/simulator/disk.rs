@@ -13,8 +13,8 @@ use surge_consensus::{
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{Slot, TransactionId};
 use surge_protocol::{
-    Admission, AdmissionStatus, BlockData, ConfirmedBlock, HistoryGap, NO_EXPIRY_SLOT, Object,
-    ObjectKey, ReadResult, Record, RecoveredState, SnapshotImport, Store, TransactionLocation,
+    Admission, BlockData, ConfirmedBlock, HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey,
+    ReadResult, Record, RecoveredState, SnapshotImport, Store, TransactionLocation,
 };
 
 use super::archive::{Archive, ObjectIndex};
@@ -227,7 +227,7 @@ impl Disk {
         if self.find_location(&admission.id).is_some() {
             return;
         }
-        if matches!(&admission.status, AdmissionStatus::Expired(expiry) if expiry.is_final) {
+        if admission.is_closed() {
             self.open_admissions.remove(&admission.id);
             self.expired_admissions.insert(admission.id, admission);
         } else {
