@@ -15,13 +15,13 @@ groups:
         annotations:
           summary: The node is not synced, so clients must use another. surge_problem names the cause.
       - alert: SurgeProblem
-        expr: surge_problem{cause!~"catching_up|lagging|restart_required|reload_failed|certificate_not_loaded"} == 1
+        expr: surge_problem{cause!~"catching_up|loading_admissions|lagging|restart_required|reload_failed|certificate_not_loaded"} == 1
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: "The node reports the problem {{ $labels.cause }}. `surge query status` describes it."
       - alert: SurgeMinorProblem
-        expr: surge_problem{cause=~"catching_up|lagging|restart_required|reload_failed|certificate_not_loaded"} == 1
+        expr: surge_problem{cause=~"catching_up|loading_admissions|lagging|restart_required|reload_failed|certificate_not_loaded"} == 1
         for: 1m
         labels: { severity: warning }
         annotations:

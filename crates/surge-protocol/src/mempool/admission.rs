@@ -71,6 +71,14 @@ impl Mempool {
             _ if (self.local.get_entry(&transaction.id())).is_some_and(Entry::is_pending) => {
                 return self.answer_submission(effects, id, Ok(()));
             }
+            _ if (transaction
+                .iter_dependencies()
+                .map(|input| input.transaction_id))
+            .chain([transaction.id()])
+            .any(|id| self.stored.unreadable_ids.contains(&id)) =>
+            {
+                crate::ReadError.into()
+            }
             // The API looks up the id of every transaction that is refused for overload.
             SubmitError::Overloaded { .. } | SubmitError::TtlTooShort { .. } => {
                 if !self.load_applied_copy(effects, id, transaction.id()) {

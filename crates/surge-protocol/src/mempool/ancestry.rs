@@ -96,7 +96,8 @@ fn find_ancestry_conflict(
     // Active transactions do not conflict with each other, so they matter only as rivals of the rest.
     let has_active_rival = (ancestors.iter().chain([&transaction]))
         .flat_map(|transaction| transaction.iter_dependencies())
-        .any(|reference| local.get_spender(reference).is_some());
+        .filter_map(|reference| local.get_spender(reference))
+        .any(|id| !untracked.is_empty() || local.may_precede(id, transaction));
     if has_active_rival {
         ancestors = list_ancestors(local, untracked, transaction, Stage::is_unselected, budget)?;
     }

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Most submissions that wait for the disk.
-const MAX_UNANSWERED_SUBMISSIONS: usize = 65_536;
+pub(super) const MAX_UNANSWERED_SUBMISSIONS: usize = 65_536;
 
 pub(super) type Answer = (SubmissionId, Result<(), SubmitError>);
 

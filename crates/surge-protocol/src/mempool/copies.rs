@@ -3,7 +3,7 @@
 //! An id covers neither the witnesses nor `is_valid`, so anyone can make an invalid copy. The node
 //! therefore takes responsibility only for bytes that it has validated, or that a batch has applied.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use surge_consensus::BundleHash;
 use surge_ledger::{TransactionId, VerifiedTransaction, restore_transaction};
@@ -11,6 +11,7 @@ use surge_ledger::{TransactionId, VerifiedTransaction, restore_transaction};
 use super::{
     JobOutput, MAX_BATCH_COUNT, Mempool, MempoolJobResult,
     admission::OVERLOADED,
+    answers::MAX_UNANSWERED_SUBMISSIONS,
     batches::{AppliedBatch, BatchId},
     local::{Stage, Verification},
     validation::Purpose,
@@ -19,6 +20,14 @@ use crate::{Effects, Job, JobPriority, SubmissionId, cost, store::restore_bundle
 
 /// Most bundled copies of one id that are tried instead of an invalid one.
 const MAX_COPY_COUNT: usize = 8;
+
+/// The submissions that wait for the bytes that an EB applied.
+#[derive(Debug, Default)]
+pub(super) struct CopyRequests {
+    /// Each has the bundle to read, and the index in it.
+    queue: VecDeque<(SubmissionId, TransactionId, (BundleHash, usize))>,
+    is_running: bool,
+}
 
 impl AppliedBatch<'_> {
     /// Returns the bundle from which an EB selects transaction `id`, and the index in that bundle.
@@ -106,46 +115,72 @@ impl Mempool {
     }
 
     /// Starts to read the copy of transaction `id` that an EB applied, and then answers `submission`.
-    /// Returns false if no EB has it, or if too many reads are running.
+    /// Returns false if no EB has it, or if too many submissions wait.
     pub(super) fn load_applied_copy(
         &mut self,
         effects: &mut Effects,
         submission: SubmissionId,
         id: TransactionId,
     ) -> bool {
-        let batch =
-            (self.views.find_applied_batch(&id)).filter(|_| self.copy_job_count < MAX_BATCH_COUNT);
-        let Some((hash, index)) = batch.and_then(|batch| batch.locate_in_bundles(&id)) else {
+        let batch = (self.views.find_applied_batch(&id))
+            .filter(|_| self.copy_requests.queue.len() < MAX_UNANSWERED_SUBMISSIONS);
+        let Some(position) = batch.and_then(|batch| batch.locate_in_bundles(&id)) else {
             return false;
         };
-        self.copy_job_count += 1;
-        effects.spawn(Job::new(
-            "load_applied_copy",
-            JobPriority::Answer,
-            cost::READ_RECORD + cost::RESTORE_BUNDLE,
-            move |context| {
-                let copy = restore_bundle(context.store, hash)
-                    .ok()
-                    .flatten()
-                    .and_then(|bundle| bundle.transactions.get(index).cloned())
-                    .filter(|copy| copy.id() == id);
-                MempoolJobResult(JobOutput::AppliedCopy(submission, copy))
-            },
-        ));
+        self.copy_requests
+            .queue
+            .push_back((submission, id, position));
+        self.start_copy_job(effects);
         true
     }
 
+    fn start_copy_job(&mut self, effects: &mut Effects) {
+        let count = self.copy_requests.queue.len().min(MAX_BATCH_COUNT);
+        if count == 0 || std::mem::replace(&mut self.copy_requests.is_running, true) {
+            return;
+        }
+        let mut requests = indexmap::IndexMap::<_, Vec<_>>::new();
+        for (submission, id, (hash, index)) in self.copy_requests.queue.drain(..count) {
+            requests
+                .entry(hash)
+                .or_default()
+                .push((submission, id, index));
+        }
+        effects.spawn(Job::new(
+            "load_applied_copies",
+            JobPriority::Answer,
+            (cost::READ_RECORD + cost::RESTORE_BUNDLE) * requests.len() as u32,
+            move |context| {
+                let copies = requests.into_iter().flat_map(|(hash, requests)| {
+                    let bundle = restore_bundle(context.store, hash).ok().flatten();
+                    requests.into_iter().map(move |(submission, id, index)| {
+                        let copy = bundle
+                            .as_ref()
+                            .and_then(|bundle| bundle.transactions.get(index));
+                        (submission, copy.filter(|copy| copy.id() == id).cloned())
+                    })
+                });
+                MempoolJobResult(JobOutput::AppliedCopies(copies.collect()))
+            },
+        ));
+    }
+
     /// Continues [`Self::load_applied_copy`].
-    pub(super) fn finish_applied_copy(
+    pub(super) fn finish_applied_copies(
         &mut self,
         effects: &mut Effects,
-        submission: SubmissionId,
-        copy: Option<Arc<VerifiedTransaction>>,
+        copies: Vec<(SubmissionId, Option<Arc<VerifiedTransaction>>)>,
     ) {
-        self.copy_job_count -= 1;
-        let applied = copy.and_then(|copy| Some((self.views.find_batch(&copy.id())?, copy)));
-        let result = applied.map(|(batch, copy)| self.track_applied_copy(effects, copy, batch));
-        self.answer_submission(effects, submission, result.ok_or(OVERLOADED));
+        let answers = Vec::from_iter(copies.into_iter().map(|(submission, copy)| {
+            let applied = copy.and_then(|copy| Some((self.views.find_batch(&copy.id())?, copy)));
+            let result = applied.map(|(batch, copy)| self.track_applied_copy(effects, copy, batch));
+            (submission, result.ok_or(OVERLOADED))
+        }));
+        for (submission, result) in answers {
+            self.answer_submission(effects, submission, result);
+        }
+        self.copy_requests.is_running = false;
+        self.start_copy_job(effects);
     }
 
     /// Makes `copy`, whose scripts have passed, the tracked encoding of its id, if it is valid.

@@ -15,9 +15,9 @@ use super::{
     expiry::Outcomes,
     lifecycle::RECHECK_INTERVAL,
     local::Stage,
-    recovery::{DecodedAdmissions, read_admissions},
+    recovery::{DecodedAdmissions, read_admissions, read_outcomes},
 };
-use crate::{Admission, AdmissionStatus, Effects, Job, JobPriority, ReadResult, Record, cost};
+use crate::{Admission, AdmissionStatus, Effects, Job, JobPriority, Record, cost};
 
 /// Span of confirmed history after which an expiry that is still not final is evicted.
 const EXPIRED_RETENTION: Duration = Duration::from_secs(3_600);
@@ -83,6 +83,7 @@ pub(super) struct ReloadedExpiries {
     admissions: DecodedAdmissions,
     /// One for each of `admissions`, as of the confirmed block of `confirmed_time`.
     outcomes: Outcomes,
+    unread_ids: Vec<TransactionId>,
     confirmed_time: Timestamp,
 }
 
@@ -160,40 +161,36 @@ impl Mempool {
             JobPriority::History,
             (cost::READ_RECORD + cost::VERIFY_TRANSACTION) * count as u32,
             move |context| {
-                let reloaded = read_admissions(context.store, &ids).and_then(|mut admissions| {
-                    // A resubmitted transaction is tracked as any other pending one.
-                    admissions
-                        .retain(|(admission, _)| admission.status != AdmissionStatus::Pending);
-                    let transactions = admissions.iter().map(|(_, transaction)| transaction);
-                    let outcomes = check
-                        .iter_outcomes(context.store, transactions)
-                        .collect::<ReadResult<_>>()?;
-                    Ok(ReloadedExpiries {
-                        outcomes,
-                        admissions,
-                        confirmed_time: check.get_confirmed_time(),
-                    })
-                });
-                MempoolJobResult(JobOutput::Expiries(reloaded))
+                let mut unread_ids = Vec::new();
+                let mut admissions = read_admissions(context.store, &ids, &mut unread_ids);
+                // A resubmitted transaction is tracked as any other pending one.
+                admissions.retain(|(admission, _)| admission.status != AdmissionStatus::Pending);
+                MempoolJobResult(JobOutput::Expiries(ReloadedExpiries {
+                    outcomes: read_outcomes(
+                        context.store,
+                        &check,
+                        &mut admissions,
+                        &mut unread_ids,
+                    ),
+                    admissions,
+                    unread_ids,
+                    confirmed_time: check.get_confirmed_time(),
+                }))
             },
         ));
     }
 
     /// Examines the `reloaded` expiries, and evicts the undecided ones again.
-    pub(super) fn recheck_expiries(
-        &mut self,
-        effects: &Effects,
-        reloaded: ReadResult<ReloadedExpiries>,
-    ) {
+    pub(super) fn recheck_expiries(&mut self, effects: &Effects, reloaded: ReloadedExpiries) {
         let evicted = &mut self.expiries.evicted;
         let count = std::mem::take(&mut evicted.reloading_count);
-        let Ok(reloaded) = reloaded else {
-            return evicted.queue.rotate_left(count);
-        };
         let mut expiry_times = HashMap::default();
-        for expiry in evicted.queue.drain(..count) {
-            evicted.charged_bytes -= expiry.charged_bytes;
+        for expiry in Vec::from_iter(evicted.queue.drain(..count)) {
             expiry_times.insert(expiry.id, expiry.expiry_time);
+            match reloaded.unread_ids.contains(&expiry.id) {
+                true => evicted.queue.push_back(expiry),
+                false => evicted.charged_bytes -= expiry.charged_bytes,
+            }
         }
         let (mut admissions, mut outcomes) = (Vec::new(), Outcomes::new());
         for ((admission, transaction), outcome) in
@@ -221,6 +218,7 @@ impl Mempool {
         self.revalidate_transactions(effects, outcomes.iter().map(|(id, _)| *id).collect());
         self.apply_outcomes(outcomes);
         let limits = ExpiryLimits::new(effects);
+        admissions.retain(|admission| !self.expiries.revivable_ids.contains(&admission.id));
         for admission in admissions {
             if let Some(Stage::Expired(time)) = self.local.get_stage(&admission.id)
                 && time <= reloaded.confirmed_time

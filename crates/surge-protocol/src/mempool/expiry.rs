@@ -25,6 +25,8 @@ pub(super) struct UndecidedExpiries {
     /// Tracked transactions that wait for the next check against the confirmed history.
     pub unchecked_ids: IndexSet<TransactionId, RandomState>,
     pub is_checking: bool,
+    /// Those that are valid again, and wait for [`Mempool::revive_expiries`].
+    pub revivable_ids: IndexSet<TransactionId, RandomState>,
     pub evicted: EvictedExpiries,
 }
 
@@ -93,7 +95,7 @@ impl FinalityCheck {
             .map(move |transaction| Ok((transaction.id(), self.find_outcome(store, transaction)?)))
     }
 
-    fn find_outcome(
+    pub fn find_outcome(
         &self,
         store: &dyn Store,
         transaction: &VerifiedTransaction,

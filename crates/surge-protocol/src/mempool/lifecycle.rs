@@ -157,6 +157,35 @@ impl Mempool {
 
     /// Derives the stage of each of `ids` again, and of the children of those that change.
     pub(super) fn revalidate_transactions(&mut self, effects: &Effects, ids: Vec<TransactionId>) {
+        self.derive_stages(effects, ids, false);
+    }
+
+    /// Returns whether the replacement of an expired transaction may be only on disk, or lack a verdict.
+    fn may_lack_replacement(&self) -> bool {
+        !self.stored.is_complete() || !self.validator.deferred_ids.is_empty()
+    }
+
+    /// Makes the valid expiries pending again. They compete by fee with all their expired rivals.
+    pub(super) fn revive_expiries(&mut self, effects: &Effects) {
+        if self.expiries.revivable_ids.is_empty() || self.may_lack_replacement() {
+            return;
+        }
+        let entries =
+            (self.expiries.revivable_ids.drain(..)).filter_map(|id| self.local.get_entry(&id));
+        let inputs =
+            foldhash::HashSet::from_iter(entries.flat_map(|entry| entry.transaction.inputs()));
+        let ids = self.local.collect_ids(|entry| {
+            entry.stage.is_expired()
+                && entry
+                    .transaction
+                    .inputs()
+                    .iter()
+                    .any(|input| inputs.contains(input))
+        });
+        self.derive_stages(effects, ids, true);
+    }
+
+    fn derive_stages(&mut self, effects: &Effects, ids: Vec<TransactionId>, may_revive: bool) {
         let now = effects.now;
         let (mut queue, mut expired) = (VecDeque::from(ids), BTreeSet::new());
         while let Some(id) = self.pop_next_id(&mut queue, &mut expired) {
@@ -186,11 +215,11 @@ impl Mempool {
                     }
                 }
                 Validity::Valid if stage.is_active() => {}
-                // Its replacement may be only on disk, or lack a verdict. Its deadline retries it.
                 Validity::Valid
-                    if stage.is_expired()
-                        && (self.stored.is_loading()
-                            || !self.validator.deferred_ids.is_empty()) => {}
+                    if stage.is_expired() && (!may_revive || self.may_lack_replacement()) =>
+                {
+                    self.expiries.revivable_ids.insert(id);
+                }
                 Validity::Valid => {
                     self.local.set_stage(&id, active_stage, deadline);
                     if !is_pending {
@@ -290,7 +319,7 @@ impl Mempool {
             _ if is_deferred && !self.has_suspended_parent(transaction) => Validity::Deferred,
             Stage::Suspended(time)
                 if !is_deferred
-                    && !self.stored.is_loading()
+                    && self.stored.is_complete()
                     && time + effects.limits.mempool.orphan_timeout <= effects.now =>
             {
                 Validity::Invalid(error.to_string())

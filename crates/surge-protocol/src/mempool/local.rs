@@ -292,6 +292,10 @@ impl ListedTransactions for LocalTransactions {
         self.index.spenders.get(reference).copied()
     }
 
+    fn may_have_children(&self, id: TransactionId) -> bool {
+        self.iter_children(id).next().is_some()
+    }
+
     fn iter_readers(&self, reference: OutputReference) -> impl Iterator<Item = TransactionId> {
         self.index.readers.iter_readers(reference)
     }

@@ -85,9 +85,7 @@ pub use self::{
     selection::MempoolSnapshot,
     status::{TransactionState, get_transaction_state},
 };
-use crate::{
-    Admission, BranchView, ChainView, Effects, PeerId, PeerInfo, ReadResult, SubmissionId,
-};
+use crate::{Admission, BranchView, ChainView, Effects, PeerId, PeerInfo, SubmissionId};
 
 /// Period of releasing, sealing and sending claims.
 const SERVICE_INTERVAL: Duration = Duration::from_millis(100);
@@ -124,13 +122,14 @@ pub struct MempoolJobResult(JobOutput);
 enum JobOutput {
     /// The store was searched for the ids of refused transactions.
     Answers(Vec<Answer>),
-    /// The bytes that an EB applied were read for a submission with their id.
-    AppliedCopy(SubmissionId, Option<Arc<VerifiedTransaction>>),
+    /// The bytes that an EB applied were read for submissions with their ids.
+    AppliedCopies(Vec<(SubmissionId, Option<Arc<VerifiedTransaction>>)>),
     Forwarded(Vec<VerifiedBatch>),
     /// The bundles of a lost EB were read back.
     Bundles(Vec<Result<Arc<VerifiedBundle>, BundleHash>>),
     Admissions(recovery::LoadResult<LoadedAdmissions>),
-    Expiries(ReadResult<ReloadedExpiries>),
+    Expiries(ReloadedExpiries),
+    RereadAdmissions(recovery::LoadResult<LoadedAdmissions>),
     IndexChecked {
         is_complete: bool,
     },
@@ -164,7 +163,7 @@ pub struct Mempool {
     stored: StoredAdmissions,
     expiries: UndecidedExpiries,
     answers: AnswerQueue,
-    copy_job_count: usize,
+    copy_requests: copies::CopyRequests,
     publication: Option<status::Publication>,
     validator: validation::Validator,
     scripts: scripts::ScriptChecks,
@@ -196,7 +195,7 @@ impl Mempool {
             stored: StoredAdmissions::default(),
             expiries: UndecidedExpiries::default(),
             answers: AnswerQueue::default(),
-            copy_job_count: 0,
+            copy_requests: Default::default(),
             publication: None,
             validator: Default::default(),
             flow: AdmissionController::new(effects.now, effects.limits.mempool),
@@ -267,7 +266,7 @@ impl Mempool {
                 }
                 self.answers.start_next_lookup(effects);
             }
-            JobOutput::AppliedCopy(id, copy) => self.finish_applied_copy(effects, id, copy),
+            JobOutput::AppliedCopies(copies) => self.finish_applied_copies(effects, copies),
             JobOutput::Forwarded(batches) => {
                 for batch in batches {
                     self.admit_forwarded(effects, batch);
@@ -279,7 +278,8 @@ impl Mempool {
                 let suspended_ids = self.local.collect_ids(|entry| entry.stage.is_suspended());
                 self.revalidate_transactions(effects, suspended_ids);
             }
-            JobOutput::Admissions(loaded) => self.resume_admissions(effects, loaded),
+            JobOutput::Admissions(loaded) => self.finish_load(effects, loaded),
+            JobOutput::RereadAdmissions(loaded) => self.finish_reread(effects, loaded),
             JobOutput::Expiries(reloaded) => self.recheck_expiries(effects, reloaded),
             JobOutput::IndexChecked { is_complete: true } => self.close_history_gap(effects),
             JobOutput::IndexChecked { is_complete: false } => {}
@@ -291,6 +291,7 @@ impl Mempool {
                 self.evict_old_expiries(effects, ids, time);
             }
         }
+        self.revive_expiries(effects);
         self.check_finality(effects);
         self.publish_pending(effects, Vec::new());
     }
@@ -319,6 +320,7 @@ impl Mempool {
             self.check_index(effects);
             self.retry_failed_load(effects);
             self.handle_deadlines(effects);
+            self.revive_expiries(effects);
             self.reload_expiries(effects);
             self.release_transactions(effects);
         }
@@ -398,9 +400,9 @@ impl Mempool {
         })
     }
 
-    /// Returns whether admissions are only on disk, so that the rules for new ones cannot be applied.
+    /// Returns whether admissions are only on disk or lack a verdict, so that the rules for new ones cannot be applied.
     pub fn is_loading_admissions(&self) -> bool {
-        self.stored.is_loading()
+        self.stored.is_loading() || !self.stored.unverified_ids.is_empty()
     }
 
     /// Reads back the stored admissions once the node has caught up.
@@ -445,6 +447,7 @@ impl Mempool {
         }
         let latencies = self.measure_latencies(effects.now, &change);
         self.update_stored(effects);
+        self.revive_expiries(effects);
         // It records the ancestors that a rollback has removed, which a restart would lose.
         self.check_finality(effects);
         self.publish_pending(effects, latencies);

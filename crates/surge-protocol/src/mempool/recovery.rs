@@ -19,13 +19,11 @@ use super::{
     JobOutput, Mempool, MempoolJobResult,
     batches::{BatchId, Change, Views, iter_block_batches},
     evicted::ExpiryLimits,
-    expiry::{FinalOutcome, Outcomes},
+    expiry::{FinalOutcome, FinalityCheck, Outcomes},
     lifecycle::RECHECK_INTERVAL,
     local::Stage,
 };
-use crate::{
-    Admission, AdmissionStatus, Effects, HistoryGap, Job, JobPriority, ReadResult, Store, cost,
-};
+use crate::{Admission, AdmissionStatus, Effects, HistoryGap, Job, JobPriority, Store, cost};
 
 /// Depth below which included transactions stay in memory. A deeper rollback reads them from disk.
 const RETAINED_BLOCK_COUNT: usize = 2;
@@ -44,6 +42,13 @@ pub(super) struct StoredAdmissions {
     load_job_count: usize,
     /// When to repeat a load that failed.
     retry_time: Option<Timestamp>,
+    /// Whether the last load failed. The next one then skips the admissions that it cannot read.
+    has_load_failed: bool,
+    /// Those that a load has skipped. They are read again until that succeeds.
+    pub unreadable_ids: IndexSet<TransactionId, RandomState>,
+    is_rereading: bool,
+    /// Those that are loaded, but await their first verdict.
+    pub unverified_ids: Vec<TransactionId>,
 }
 
 impl StoredAdmissions {
@@ -60,7 +65,12 @@ impl StoredAdmissions {
         }
     }
 
-    /// Whether a pending transaction may be missing from memory.
+    /// Whether no pending transaction is missing from memory.
+    pub fn is_complete(&self) -> bool {
+        !self.is_loading() && self.unreadable_ids.is_empty()
+    }
+
+    /// Whether a load is due or running.
     pub fn is_loading(&self) -> bool {
         self.load_job_count > 0 || !self.recovered_ids.is_empty()
     }
@@ -72,21 +82,42 @@ pub(super) type LoadResult<T> = Result<T, Vec<TransactionId>>;
 pub(super) type DecodedAdmissions = Vec<(Admission, Arc<VerifiedTransaction>)>;
 
 /// Reads those of `ids` that are neither confirmed nor finally expired, in order of admission.
+/// Adds those whose read fails to `unread_ids`.
 pub(super) fn read_admissions<'a>(
     store: &dyn Store,
     ids: impl IntoIterator<Item = &'a TransactionId>,
-) -> ReadResult<DecodedAdmissions> {
-    // The store deletes the admission of a confirmed transaction.
-    let reads = ids
-        .into_iter()
-        .filter_map(|id| store.get_admission(id).transpose());
-    let mut records = reads.collect::<ReadResult<Vec<_>>>()?;
+    unread_ids: &mut Vec<TransactionId>,
+) -> DecodedAdmissions {
+    let read_record = |id| {
+        store
+            .get_admission(id)
+            .inspect_err(|_| unread_ids.push(*id))
+            .ok()?
+    };
+    let mut records = Vec::from_iter(ids.into_iter().filter_map(read_record));
     records.sort_by_key(|admission| admission.admitted_slot);
     let encodings = Vec::from_iter(records.iter().map(|record| record.bytes.clone()));
     let results = records.into_iter().zip(verify_transactions(&encodings));
-    Ok(results
+    results
         .filter_map(|(admission, result)| Some((admission, result.ok()?)))
-        .collect())
+        .collect()
+}
+
+/// Returns the outcome of each of `admissions`. Moves those for which a read fails to `unread_ids`.
+pub(super) fn read_outcomes(
+    store: &dyn Store,
+    check: &FinalityCheck,
+    admissions: &mut DecodedAdmissions,
+    unread_ids: &mut Vec<TransactionId>,
+) -> Outcomes {
+    let mut outcomes = Outcomes::new();
+    admissions.retain(|(admission, transaction)| {
+        (check.find_outcome(store, transaction))
+            .map(|outcome| outcomes.push((admission.id, outcome)))
+            .inspect_err(|_| unread_ids.push(admission.id))
+            .is_ok()
+    });
+    outcomes
 }
 
 /// The result of reading admissions back.
@@ -96,6 +127,9 @@ pub(super) struct LoadedAdmissions {
     outcomes: Outcomes,
     /// Whether the store had a history gap, which leaves every expiry undecided.
     had_gap: bool,
+    /// The ids of the job, without `unread_ids`.
+    read_ids: IndexSet<TransactionId, RandomState>,
+    unread_ids: Vec<TransactionId>,
     deferred_ids: Vec<TransactionId>,
 }
 
@@ -231,6 +265,15 @@ impl Mempool {
             }
         }
         self.stored.load_job_count += 1;
+        self.spawn_load(effects, ids, JobOutput::Admissions);
+    }
+
+    fn spawn_load(
+        &self,
+        effects: &mut Effects,
+        mut ids: IndexSet<TransactionId, RandomState>,
+        create_output: fn(LoadResult<LoadedAdmissions>) -> JobOutput,
+    ) {
         let (check, views) = (self.create_finality_check(), self.views.clone());
         let cost = (cost::READ_RECORD + cost::VERIFY_TRANSACTION) * ids.len() as u32;
         effects.spawn(Job::new(
@@ -238,50 +281,83 @@ impl Mempool {
             JobPriority::Answer,
             cost,
             move |context| {
-                // All or nothing: a child that is tracked without its parent would expire.
-                let loaded = context.store.get_history_gap().and_then(|gap| {
-                    let mut admissions = read_admissions(context.store, &ids)?;
-                    let deferred_ids = extract_undecided(&mut admissions, &gap, &views);
-                    let transactions = admissions.iter().map(|(_, transaction)| transaction);
-                    let outcomes = check
-                        .iter_outcomes(context.store, transactions)
-                        .collect::<ReadResult<_>>()?;
-                    Ok(LoadedAdmissions {
-                        outcomes,
-                        had_gap: !gap.is_empty(),
-                        admissions,
-                        deferred_ids,
-                    })
-                });
-                MempoolJobResult(JobOutput::Admissions(
-                    loaded.map_err(|_| Vec::from_iter(ids)),
-                ))
+                let (store, mut unread_ids) = (context.store, Vec::new());
+                let Ok(gap) = store.get_history_gap() else {
+                    return MempoolJobResult(create_output(Err(Vec::from_iter(ids))));
+                };
+                let mut admissions = read_admissions(store, &ids, &mut unread_ids);
+                let deferred_ids = extract_undecided(&mut admissions, &gap, &views);
+                let outcomes = read_outcomes(store, &check, &mut admissions, &mut unread_ids);
+                for id in &unread_ids {
+                    ids.swap_remove(id);
+                }
+                MempoolJobResult(create_output(Ok(LoadedAdmissions {
+                    outcomes,
+                    had_gap: !gap.is_empty(),
+                    read_ids: ids,
+                    unread_ids,
+                    admissions,
+                    deferred_ids,
+                })))
             },
         ));
     }
 
     pub(super) fn retry_failed_load(&mut self, effects: &mut Effects) {
         let due_time = self.stored.retry_time.take_if(|time| *time <= effects.now);
-        if due_time.is_some() {
-            self.load_admissions(effects);
+        if due_time.is_none() {
+            return;
+        }
+        self.load_admissions(effects);
+        if !self.stored.unreadable_ids.is_empty() {
+            self.stored.retry_time = Some(effects.now + super::MAINTENANCE_INTERVAL);
+            if !mem::replace(&mut self.stored.is_rereading, true) {
+                let ids = self.stored.unreadable_ids.clone();
+                self.spawn_load(effects, ids, JobOutput::RereadAdmissions);
+            }
         }
     }
 
-    /// Tracks admissions that were read from disk.
-    pub(super) fn resume_admissions(
+    /// Handles the result of [`Self::load_admissions`]. After a first error it repeats the whole
+    /// load, so that a transient one lets no rival of an unread admission in.
+    pub(super) fn finish_load(&mut self, effects: &Effects, loaded: LoadResult<LoadedAdmissions>) {
+        self.stored.load_job_count -= 1;
+        let is_repeated = mem::take(&mut self.stored.has_load_failed);
+        let ids = match loaded {
+            Ok(loaded) if is_repeated || loaded.unread_ids.is_empty() => {
+                return self.resume_admissions(effects, loaded);
+            }
+            Ok(loaded) => loaded
+                .read_ids
+                .into_iter()
+                .chain(loaded.unread_ids)
+                .collect(),
+            Err(ids) => ids,
+        };
+        self.stored.has_load_failed = true;
+        self.stored.retry_time = Some(effects.now + super::MAINTENANCE_INTERVAL);
+        self.stored.recovered_ids.extend(ids);
+    }
+
+    pub(super) fn finish_reread(
         &mut self,
         effects: &Effects,
         loaded: LoadResult<LoadedAdmissions>,
     ) {
+        self.stored.is_rereading = false;
+        if let Ok(loaded) = loaded
+            && !loaded.read_ids.is_empty()
+        {
+            self.resume_admissions(effects, loaded);
+        }
+    }
+
+    /// Tracks admissions that were read from disk.
+    fn resume_admissions(&mut self, effects: &Effects, loaded: LoadedAdmissions) {
         let (now, deadline) = (effects.now, effects.now + RECHECK_INTERVAL);
-        self.stored.load_job_count -= 1;
-        let loaded = match loaded {
-            Ok(loaded) => loaded,
-            Err(unread_ids) => {
-                self.stored.retry_time = Some(now + super::MAINTENANCE_INTERVAL);
-                return self.stored.recovered_ids.extend(unread_ids);
-            }
-        };
+        (self.stored.unreadable_ids).retain(|id| !loaded.read_ids.contains(id));
+        self.stored.unreadable_ids.extend(loaded.unread_ids);
+        (self.stored.retry_time).get_or_insert(now + super::MAINTENANCE_INTERVAL);
         self.stored.has_gap |= loaded.had_gap;
         self.stored.deferred_ids.extend(loaded.deferred_ids);
         let suspended_ids = self.local.collect_ids(|entry| entry.stage.is_suspended());
@@ -312,6 +388,7 @@ impl Mempool {
         self.apply_outcomes(other);
         // The bundles of recent ones may still be in the pools of other nodes.
         let min_slot = self.config.get_slot(now - super::lane::MAX_WAIT);
+        self.stored.unverified_ids.extend(&ids);
         for id in ids {
             let entry = self.local.get_entry(&id);
             if entry.is_some_and(|entry| {

@@ -10,7 +10,7 @@ use surge_ledger::TransactionId;
 use super::{
     Mempool,
     batches::{Change, Views, iter_block_batches},
-    local::Stage,
+    local::{Stage, Verification},
     pending::PendingChange,
 };
 use crate::{
@@ -110,7 +110,15 @@ impl Mempool {
     ) {
         self.answers.write_statuses(effects);
         let (tracked, groups) = (self.local.take_changes(), self.pool.take_index_changes());
-        let is_complete = !self.stored.is_loading();
+        // Only emptiness matters, so the search ends at the first that still lacks a verdict.
+        let has_verdict = |id: &mut TransactionId| {
+            !self.validator.deferred_ids.contains(id)
+                || (self.local.get_entry(id)).is_none_or(|entry| {
+                    !entry.is_pending() || entry.verification == Verification::Passed
+                })
+        };
+        while self.stored.unverified_ids.pop_if(has_verdict).is_some() {}
+        let is_complete = !self.is_loading_admissions();
         let is_current = self.publication.as_ref().is_some_and(|last| {
             last.is_complete == is_complete
                 && Arc::ptr_eq(&last.views.chain, &self.views.chain)

@@ -34,6 +34,8 @@ pub struct MemoryStore {
     pub confirmed_blocks: BTreeMap<Height, ConfirmedBlock>,
     pub locations: BTreeMap<TransactionId, TransactionLocation>,
     pub admissions: BTreeMap<TransactionId, Admission>,
+    /// The admissions for which every read fails.
+    pub unreadable_ids: Vec<TransactionId>,
     pub justified: Option<CheckpointCertificate>,
     pub finalized: BTreeMap<Height, CheckpointCertificate>,
     /// The reads up to and including the one that fails, or 0.
@@ -163,6 +165,9 @@ impl Store for MemoryStore {
     }
 
     fn get_admission(&self, id: &TransactionId) -> ReadResult<Option<Admission>> {
+        if self.unreadable_ids.contains(id) {
+            return Err(ReadError);
+        }
         self.begin_read()?;
         Ok(self
             .admissions

@@ -97,3 +97,16 @@ fn a_bundled_child_that_reads_what_its_parent_spends_is_not_reported() {
     assert_eq!(events, [("pending", Some(parent.id()), None)]);
     assert_eq!(node.list_pending(), [parent.id()]);
 }
+
+#[test]
+fn a_long_chain_may_read_what_an_unrelated_transaction_spends() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    node.submit_transaction(&network.create_payment(0)).unwrap();
+    let (mut parent, (reference, output)) = (network.create_payment(1), &network.funds[0]);
+    for _ in 0..1_000 {
+        node.submit_transaction(&parent).unwrap();
+        parent = network
+            .sign_transaction(begin_child(&[&parent]).add_reference_input(*reference, output));
+    }
+}

@@ -135,3 +135,24 @@ fn a_bundled_parent_with_the_wrong_flag_is_never_listed() {
     assert_eq!(node.list_pending(), []);
     assert!(!node.has_admission(&parent));
 }
+
+#[test]
+fn thousands_of_concurrent_resubmissions_are_answered_from_the_stored_bundles() {
+    use surge_protocol::{ClientKey, SubmissionId};
+
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payments = create_payments(&network, 0..2_500);
+    let data = network.create_endorser_block(0, &payments);
+    for bundle in &data.bundles {
+        node.add_bundle(bundle.clone());
+    }
+    node.restart_mempool();
+    node.set_problems([]);
+    node.announce_endorser_block(&data);
+    for (id, payment) in (0..).zip(payments) {
+        (node.mempool).submit(&mut node.effects, SubmissionId(id), ClientKey(0), payment);
+    }
+    node.process_outputs();
+    assert_eq!(node.answers.iter().flatten().count(), 2_500);
+}

@@ -76,3 +76,31 @@ fn evicted_expiry_is_read_again_after_a_failure() {
     node.advance_seconds(10);
     assert_eq!(node.get_expiry(&orphan), None);
 }
+
+#[test]
+fn an_unreadable_admission_delays_only_itself_and_its_descendants() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [unreadable, readable, later] = [0, 1, 2].map(|index| network.create_payment(index));
+    let child = network.create_child(&unreadable);
+    for transaction in [&unreadable, &child, &readable] {
+        node.submit_transaction(transaction).unwrap();
+    }
+    node.restart_mempool();
+    node.store.unreadable_ids = vec![unreadable.id()];
+    node.set_problems([]);
+    node.advance_seconds(80);
+    node.submit_transaction(&later).unwrap();
+    let result = node.submit_transaction(&network.sign_transaction(begin_child(&[&unreadable])));
+    assert!(
+        matches!(result, Err(SubmitError::StoreUnreadable(_))),
+        "{result:?}"
+    );
+    node.advance_seconds(1);
+    assert_eq!(node.get_sealed_ids(), [readable.id(), later.id()]);
+    assert_eq!(node.get_expiry(&child), None);
+
+    node.store.unreadable_ids.clear();
+    node.advance_seconds(2);
+    assert_eq!(node.get_sealed_ids()[2..], [unreadable.id(), child.id()]);
+}

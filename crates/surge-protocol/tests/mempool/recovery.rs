@@ -146,3 +146,36 @@ fn ancestors_in_an_uncommitted_endorser_block_are_recorded_with_their_descendant
             .is_some_and(|expiry| expiry.is_final)
     );
 }
+
+#[test]
+fn an_expired_replacement_is_revived_before_the_payment_that_it_replaced() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [original, replacement, rival] =
+        [100, 200, 300].map(|fee_percent| create_bid(&network, 0, fee_percent));
+    let unrelated = network.create_payment(1);
+    for transaction in [&original, &replacement, &unrelated] {
+        node.submit_transaction(transaction).unwrap();
+    }
+    node.add_body(&[&rival, &unrelated]);
+    (0..2).for_each(|_| node.add_body(&[]));
+    node.roll_back_chain();
+    node.advance_seconds(6);
+    assert_eq!(node.get_expiry(&replacement), None);
+    assert!(node.get_expiry(&original).is_some());
+}
+
+#[test]
+fn a_load_lasts_until_the_scripts_of_its_admissions_have_run() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [mint, _] = create_mints(&network);
+    node.submit_transaction(&mint).unwrap();
+    node.restart_mempool();
+    node.set_problems([]);
+    node.process_outputs();
+    assert!(!node.pending.is_complete());
+    node.advance_step();
+    assert!(node.pending.is_complete());
+    assert_eq!(node.list_pending(), [mint.id()]);
+}

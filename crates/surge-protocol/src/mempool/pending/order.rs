@@ -40,6 +40,22 @@ pub(in crate::mempool) trait ListedTransactions {
 
     fn iter_readers(&self, reference: OutputReference) -> impl Iterator<Item = TransactionId>;
 
+    /// Returns false only if no listed transaction spends or reads an output of transaction `id`.
+    fn may_have_children(&self, _id: TransactionId) -> bool {
+        true
+    }
+
+    /// Returns false only if the listed transaction `id` need not precede `transaction`.
+    fn may_precede(&self, id: TransactionId, transaction: &VerifiedTransaction) -> bool {
+        self.may_have_children(id)
+            || self
+                .get_listed(&id)
+                .is_some_and(|listed| !listed.reference_inputs().is_empty())
+            || transaction
+                .iter_dependencies()
+                .any(|input| input.transaction_id == id)
+    }
+
     /// Returns an output that the unlisted `transaction` reads, and whose spender must precede it.
     /// It ignores the spenders of the inputs of `transaction`, which conflict with it in any order.
     fn find_order_conflict(
@@ -48,7 +64,10 @@ pub(in crate::mempool) trait ListedTransactions {
         budget: &mut TraversalBudget,
     ) -> Result<Option<Conflict>, WorkExhausted> {
         let reads = transaction.reference_inputs().iter();
-        let spent_reads = HashSet::from_iter(reads.filter(|read| self.get_spender(read).is_some()));
+        let spent_reads = HashSet::from_iter(reads.filter(|read| {
+            self.get_spender(read)
+                .is_some_and(|id| self.may_precede(id, transaction))
+        }));
         if spent_reads.is_empty() {
             return Ok(None);
         }

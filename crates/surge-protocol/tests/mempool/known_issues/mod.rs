@@ -2,5 +2,6 @@
 
 mod original_limits;
 mod peer_reports;
+mod pending_states;
 mod stalls;
 mod statuses;

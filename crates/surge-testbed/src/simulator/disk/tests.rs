@@ -8,6 +8,7 @@ use surge_consensus::{
     testing::{BlockContent, TestNetwork},
 };
 use surge_ledger::VerifiedTransaction;
+use surge_protocol::AdmissionStatus;
 use surge_protocol::{
     Expiry,
     testing::{MemoryStore, create_admission, create_finality_proof, create_snapshot_import},

@@ -44,9 +44,8 @@ fn blocks_confirm_although_peers_replace_a_pool_after_timeouts() {
     check_cases(&cases, &["deep_blocks_confirm", "complete_record"]);
 }
 
-/// Seed 161 with the original draw of 0.04 cores.
+/// Seed 161 with the original draw of 0.04 cores. It is a regression test.
 #[test]
-#[should_panic(expected = "known violations")]
 fn ready_node_with_a_25th_of_a_core_admits() {
     check_cases(
         &[(include_str!("cases/slow-restart.toml"), 1)],
