@@ -24,6 +24,9 @@ impl Mempool {
         purpose: Purpose,
     ) -> Result<(), WorkExhausted> {
         let version = self.get_parameters().protocol_version;
+        if untracked.is_empty() && !self.local.may_affect_stake_actions(transaction) {
+            return Ok(());
+        }
         // Batchers chain withdrawals of zero, for which a traversal each would be quadratic.
         if transaction.is_endorsable(version)
             && self

@@ -41,7 +41,7 @@ impl ExpiryLimits {
         let max_bytes = effects.limits.mempool.max_tracked_bytes;
         Self {
             memory_bytes: max_bytes / 2,
-            old_memory_bytes: max_bytes / 16,
+            old_memory_bytes: max_bytes / 8 * 3,
             disk_bytes: max_bytes.saturating_mul(4),
             old_disk_bytes: max_bytes.saturating_mul(2),
         }

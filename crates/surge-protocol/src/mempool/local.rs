@@ -9,7 +9,9 @@ use std::{
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::{IndexMap, IndexSet};
 use surge_consensus::Timestamp;
-use surge_ledger::{Output, OutputReference, Slot, TransactionId, VerifiedTransaction};
+use surge_ledger::{
+    Credential, Output, OutputReference, Slot, StakeAction, TransactionId, VerifiedTransaction,
+};
 
 use super::{
     batches::BatchId,
@@ -260,6 +262,8 @@ pub(super) struct LocalTransactions {
     entries: IndexMap<TransactionId, Entry, RandomState>,
     /// Pairs of a parent, tracked or not, and a tracked transaction that spends or reads its output.
     children: BTreeSet<(TransactionId, Option<TransactionId>)>,
+    /// Pairs of a [`get_stake_account`] and a tracked transaction with an action on it.
+    stake_writers: BTreeSet<(Option<Credential>, Option<TransactionId>)>,
     index: StageIndex,
     /// By sequence number, the entries that have changed for observers.
     changes: BTreeMap<u64, Option<Tracked>>,
@@ -301,7 +305,33 @@ impl ListedTransactions for LocalTransactions {
     }
 }
 
+/// Returns the account that `action` changes, or `None` if it changes a pool.
+fn get_stake_account(action: &StakeAction) -> Option<Credential> {
+    match action {
+        StakeAction::Withdraw { address, .. } => Some(address.credential),
+        StakeAction::Register { credential, .. }
+        | StakeAction::Deregister { credential, .. }
+        | StakeAction::Delegate { credential, .. } => Some(*credential),
+        StakeAction::RegisterPool { .. }
+        | StakeAction::RetirePool { .. }
+        | StakeAction::UpdatePool { .. } => None,
+    }
+}
+
 impl LocalTransactions {
+    /// Returns false only if no other tracked transaction affects the stake actions of `transaction`.
+    pub fn may_affect_stake_actions(&self, transaction: &VerifiedTransaction) -> bool {
+        let has_other_writer = |account| {
+            (self.stake_writers.range((account, None)..))
+                .take_while(|pair| pair.0 == account)
+                .any(|pair| pair.1 != Some(transaction.id()))
+        };
+        transaction.stake_actions().iter().any(|action| {
+            get_stake_account(action).is_none_or(|account| has_other_writer(Some(account)))
+                || matches!(action, StakeAction::Delegate { .. }) && has_other_writer(None)
+        })
+    }
+
     pub fn get_entry(&self, id: &TransactionId) -> Option<&Entry> {
         self.entries.get(id)
     }
@@ -464,6 +494,8 @@ impl LocalTransactions {
         let inputs = entry.transaction.iter_dependencies();
         self.children
             .extend(inputs.map(|input| (input.transaction_id, Some(id))));
+        let actions = entry.transaction.stake_actions().iter();
+        (self.stake_writers).extend(actions.map(|action| (get_stake_account(action), Some(id))));
         self.index.insert_entry(&entry);
         self.changes.extend([entry.to_change()]);
         self.entries.insert(id, entry);
@@ -472,6 +504,10 @@ impl LocalTransactions {
     pub fn remove_entry(&mut self, id: &TransactionId) -> Option<Entry> {
         let entry = self.entries.swap_remove(id)?;
         self.index.remove_entry(&entry);
+        for action in entry.transaction.stake_actions() {
+            self.stake_writers
+                .remove(&(get_stake_account(action), Some(*id)));
+        }
         for input in entry.transaction.iter_dependencies() {
             self.children.remove(&(input.transaction_id, Some(*id)));
         }

@@ -100,3 +100,55 @@ fn a_certificate_is_checked_after_those_of_its_pending_ancestors() {
     assert_eq!(node.list_pending(), expected_ids);
     assert_eq!(node.select_body(40_000), expected_ids);
 }
+
+#[test]
+fn an_idle_node_admits_a_chain_of_registrations_of_different_accounts() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let mut parent = network.create_payment(0);
+    for index in 0..200 {
+        let action = StakeAction::Register {
+            credential: Credential::Key(surge_crypto::Hash28([index; 28])),
+            deposit: None,
+        };
+        node.submit_transaction(&parent).unwrap();
+        parent = network.sign_transaction(
+            begin_child(&[&parent])
+                .add_stake_action(action)
+                .add_deposit(2_000_000),
+        );
+    }
+}
+
+/// Asserts that a chain of 12,000 old expiries, which take `percent` of `max_tracked_bytes`, is final
+/// within 20 s of a confirmed spend of its input.
+pub fn assert_old_chain_becomes_final(percent: u64) {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let mut chain = vec![create_registration(&node, 0)];
+    for index in 0..12_000 {
+        node.submit_transaction(&chain[index]).unwrap();
+        let mut builder = begin_child(&[&chain[index]]);
+        if index % 1_000 == 0 {
+            let (reference, output) = &network.funds[2 + index / 1_000];
+            builder = builder.add_input(*reference, output);
+        }
+        chain.push(network.sign_transaction(builder));
+    }
+    chain.pop();
+    let chain_bytes: usize = chain.iter().map(|transaction| transaction.size()).sum();
+    node.effects.limits.mempool.max_tracked_bytes = chain_bytes as u64 * 100 / percent;
+    node.add_body(&[&create_registration(&node, 1)]);
+    node.confirm_tip();
+    node.advance_seconds(10);
+    node.add_body(&[&network.create_payment(0)]);
+    node.confirm_tip();
+    node.advance_seconds(20);
+    let is_final = |transaction| node.get_expiry(transaction).unwrap().is_final;
+    assert!(chain.iter().all(is_final), "the chain is not final");
+}
+
+#[test]
+fn old_expiries_within_their_share_of_memory_become_final_in_time() {
+    assert_old_chain_becomes_final(36);
+}

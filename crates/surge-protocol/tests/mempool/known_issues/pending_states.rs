@@ -62,3 +62,9 @@ fn a_child_of_both_sides_of_a_conflict_is_refused_if_an_eb_has_one_side() {
         "the child was admitted"
     );
 }
+
+#[test]
+#[should_panic(expected = "the chain is not final")]
+fn evicted_expiries_become_final_in_time() {
+    crate::stake::assert_old_chain_becomes_final(150);
+}
