@@ -184,6 +184,7 @@ impl Mempool {
     pub(super) fn recheck_expiries(&mut self, effects: &Effects, reloaded: ReloadedExpiries) {
         let evicted = &mut self.expiries.evicted;
         let count = std::mem::take(&mut evicted.reloading_count);
+        let previous_count = evicted.queue.len();
         let mut expiry_times = HashMap::default();
         for expiry in Vec::from_iter(evicted.queue.drain(..count)) {
             expiry_times.insert(expiry.id, expiry.expiry_time);
@@ -197,13 +198,16 @@ impl Mempool {
             reloaded.admissions.into_iter().zip(reloaded.outcomes)
         {
             let time = expiry_times[&admission.id];
+            // It may have been admitted again since the read, and be only on disk.
+            let may_be_stale =
+                self.stored.is_loading() || self.views.find_batch(&admission.id).is_some();
             match self.local.get_entry(&admission.id) {
                 Some(entry) if entry.is_recorded => {}
-                // It is tracked as an ancestor, whose outcome is not written.
-                Some(_) => {
+                // The outcome of an entry that is only tracked as an ancestor is not written.
+                entry if entry.is_some() || may_be_stale => {
                     (self.expiries.evicted).push_expiry(admission.id, transaction.size(), time)
                 }
-                None => {
+                _ => {
                     self.track_stored(
                         &admission,
                         transaction,
@@ -232,6 +236,11 @@ impl Mempool {
             } else {
                 self.evict_expiry(admission.id);
             }
+        }
+        // While reading removes most of them, it must keep up with a flood of admissions.
+        let evicted = &mut self.expiries.evicted;
+        if evicted.queue.len() + count / 2 < previous_count {
+            evicted.next_reload_time = effects.now + super::MAINTENANCE_INTERVAL;
         }
     }
 }

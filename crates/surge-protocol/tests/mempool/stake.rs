@@ -1,7 +1,7 @@
 //! Transactions whose validity depends on the state of stake accounts.
 
 use surge_ledger::{Credential, StakeAction, TransactionError};
-use surge_protocol::{AdmissionStatus, SubmitError};
+use surge_protocol::{AdmissionStatus, JobResult, Output, SubmitError};
 
 use crate::{dependencies::add_registration, node::*};
 
@@ -120,9 +120,8 @@ fn an_idle_node_admits_a_chain_of_registrations_of_different_accounts() {
     }
 }
 
-/// Asserts that a chain of 12,000 old expiries, which take `percent` of `max_tracked_bytes`, is final
-/// within 20 s of a confirmed spend of its input.
-pub fn assert_old_chain_becomes_final(percent: u64) {
+/// Returns a node with a chain of 12,000 old expiries, which take `percent` of `max_tracked_bytes`.
+fn create_old_chain(percent: u64) -> (TestNode, Vec<Transaction>) {
     let network = create_network();
     let mut node = TestNode::new(&network);
     let mut chain = vec![create_registration(&node, 0)];
@@ -141,7 +140,13 @@ pub fn assert_old_chain_becomes_final(percent: u64) {
     node.add_body(&[&create_registration(&node, 1)]);
     node.confirm_tip();
     node.advance_seconds(10);
-    node.add_body(&[&network.create_payment(0)]);
+    (node, chain)
+}
+
+/// Asserts that such a chain is final within 20 s of a confirmed spend of its input.
+pub fn assert_old_chain_becomes_final(percent: u64) {
+    let (mut node, chain) = create_old_chain(percent);
+    node.add_body(&[&node.network.create_payment(0)]);
     node.confirm_tip();
     node.advance_seconds(20);
     let is_final = |transaction| node.get_expiry(transaction).unwrap().is_final;
@@ -151,4 +156,46 @@ pub fn assert_old_chain_becomes_final(percent: u64) {
 #[test]
 fn old_expiries_within_their_share_of_memory_become_final_in_time() {
     assert_old_chain_becomes_final(36);
+}
+
+#[test]
+fn a_flood_of_small_expiries_is_deleted_within_seconds() {
+    let (node, _) = create_old_chain(1_000);
+    let admissions = node.store.admissions.values();
+    let stored_count = admissions
+        .filter(|admission| !admission.bytes.is_empty())
+        .count();
+    assert!(stored_count < 2_000, "stored_count is {stored_count}");
+}
+
+#[test]
+fn a_stale_read_of_an_evicted_expiry_does_not_delete_the_bytes_of_its_new_admission() {
+    let mut node = TestNode::new(&create_network());
+    let [first, second, winner] = [0, 1, 2].map(|index| create_registration(&node, index));
+    let [replaced, replacement] =
+        [100, 200].map(|fee_percent| create_bid(&node.network, 3, fee_percent));
+    for transaction in [&first, &second, &replaced, &replacement] {
+        node.submit_transaction(transaction).unwrap();
+    }
+    node.add_body(&[&winner]);
+    node.confirm_tip();
+    node.effects.limits.mempool.max_tracked_bytes = 300;
+    node.effects.now += STEP;
+    node.mempool.handle_tick(&mut node.effects, node.load);
+    let mut stale_results = Vec::new();
+    while let Some(output) = node.effects.poll_output() {
+        if let Output::Job(job) = output
+            && let JobResult::Mempool(result) = node.store.run_job(job)
+        {
+            stale_results.push(result);
+        }
+    }
+    node.add_body(&[&replaced]);
+    node.submit_transaction(&replaced).unwrap();
+    (0..2).for_each(|_| node.add_body(&[]));
+    for result in stale_results {
+        node.mempool.handle_job_result(&mut node.effects, result);
+    }
+    node.process_outputs();
+    assert_eq!(node.get_expiry(&replaced), None);
 }
