@@ -9,7 +9,8 @@ gateway with a low disk refused 63 settlements in 90 s, and the batcher never le
 every HTTP error of a submission in `TransactionFailedException`, which the batcher took for a refusal of the orders.
 
 **Fix.** Outputs under `/v1` have `reference_script_hash`, and the batcher ignores such outputs, also as orders or pools. It
-spends the wallet's output with the most lovelace per byte, and others only as needed. Any status but 400 and 425 changes the gateway.
+spends the wallet's output with the most lovelace per byte, and merges up to four without assets. A first version merged none, and a
+second tester drained a wallet of small outputs until none served as collateral. Any status but 400 and 425 changes the gateway.
 
 **Cost.** The batcher does not settle an order that has a reference script. Its trader can cancel it.
 

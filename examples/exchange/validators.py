@@ -12,6 +12,7 @@ from gateway import Gateway, Wallet
 BLUEPRINT_PATH = Path(__file__).parent / "contracts/plutus.json"
 # Covers the minimum value of an output with tokens and a datum.
 DEPOSIT_LOVELACE = 2_000_000
+MERGED_OUTPUT_COUNT = 5
 
 Datum = TypeVar("Datum", bound=cardano.PlutusData)
 
@@ -77,14 +78,16 @@ class Validator:
     def begin_spend(self, wallet: Wallet, locked: cardano.UTxO) -> cardano.TransactionBuilder:
         builder = cardano.TransactionBuilder(self.gateway.context)
         # Anyone can send the wallet outputs, so it spends the one with the most lovelace per byte.
-        # The builder adds others only if it needs them.
+        # It merges a few without assets, because small outputs are no usable collateral.
         outputs = sorted(
             self.gateway.list_spendable_outputs(wallet.address),
             key=lambda entry: entry.output.amount.coin / len(entry.output.to_cbor()),
         )
-        if outputs:
-            builder.add_input(outputs.pop())
-        builder.potential_inputs.extend(outputs)
+        for rank, entry in enumerate(reversed(outputs)):
+            if rank == 0 or (rank < MERGED_OUTPUT_COUNT and not entry.output.amount.multi_asset):
+                builder.add_input(entry)
+            else:
+                builder.potential_inputs.append(entry)
         return self.add_input(builder, locked)
 
     def add_input(
