@@ -9,14 +9,13 @@ never forged again. If they were reset before their first start, one relay witho
 file, so the lost checkpoints returned from the store or from any peer. It also ran beside a running node.
 
 **Fix.** The command takes the data directory's lock, and leaves a record with the current round. A certificate up to that round counts only
-if the node has executed its target. Each start deletes the stored proofs that fail this test, so the order of reset and restore does not
+if the node has adopted its target. Each start deletes the stored proofs of blocks that the store lacks, so the order of reset and restore does not
 matter, and the node serves no proof of a lost block.
 
 A reset removes no block and lowers no quorum. The node keeps the certificates of the blocks that it has, votes from the newest of them, and
-still confirms the old history if a peer supplies it as the longest chain in time.
+still confirms the old history if a peer supplies it before a quorum justifies another.
 
-**Cost.** The record has an optional third field, which is absent until a reset. A reset pool does not leave a longer chain for an
-old certificate, so a shorter surviving history must be restored on it. A new node that was never reset can still be stopped by a peer that replays
+**Cost.** The record has an optional third field, which is absent until a reset. A new node that was never reset can still be stopped by a peer that replays
 a lost certificate, until the new history is higher than the lost one. `trusted_checkpoint` prevents that.
 
 **Tests.** `tests/node/history_reset.rs` in `surge-protocol`; two of its three tests fail if the record is only deleted, as before. In `surge-cli`,
@@ -27,3 +26,12 @@ The tester's script passed once in each variant: the runbook, empty disks, the d
 certificates above its chain. The deletion at the start covers those. Such a store may also have only one proof of its confirmed block, with a target
 that it lacks. The node keeps that proof and resumes the rounds from its source. Without that, it has no source to vote from, as
 `reset_node_votes_from_a_stored_finalized_block_whose_proof_has_a_lost_target` showed.
+
+**Review.** Another tester, a model, found two regressions of the first fix, which required the target to be executed and selected. A reset pool with 60% stayed
+on its longer fork when the confirmed history returned, and denied a confirmed payment. And pools adopted a pruned relay's chain, but refused the certificate that its
+snapshot needed. Now a reset node fetches every peer's chain until a quorum votes again, and adoption of the target suffices. So a peer that supplies the lost bodies but
+neither their EBs nor a snapshot can stop the pools until they have resumed. A store without any proof of its confirmed block resumes from that block.
+
+**Open.** Two quorums share only 50% of stake. So a reset of 60%, with 20% that was offline and never reset, undid a confirmed payment, as it did before this fix.
+Preventing that needs votes that only reset pools can combine, which is a new protocol version; there was no time for it. The runbook states the threshold,
+and `vote_of_a_reset_pool_does_not_combine_with_those_of_other_pools` is an expected failure.

@@ -12,7 +12,7 @@ pub struct ResetSigningRecordCommand {
     /// The TOML configuration of a stopped node.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Accepts that confirmed transactions are undone if 75% of stake resumes without them.
+    /// Accepts that confirmed transactions can be undone once 50% of stake is reset.
     #[arg(long)]
     accept_history_loss: bool,
 }

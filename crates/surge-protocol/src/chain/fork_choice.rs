@@ -57,6 +57,7 @@ impl Chain {
             pending_finalized,
             older_finalized,
             nominee,
+            ..
         } = self.checkpoints;
         let mut bases = [justified.block, finalized.block, self.base].into_iter();
         self.base = bases

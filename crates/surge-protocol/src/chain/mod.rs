@@ -86,6 +86,9 @@ pub(crate) struct Checkpoints {
     /// Confirms blocks until the chain reaches `finalized`.
     pub older_finalized: Checkpoint,
     pub nominee: Option<BlockHash>,
+    /// Whether no quorum has voted since a reset of the signing record. The node then fetches every
+    /// peer's chain, because a shorter one may be the finalized history.
+    pub is_reset_pending: bool,
 }
 
 #[derive(Debug)]
@@ -316,7 +319,10 @@ impl Chain {
         let required_block = self.find_unconfirmed_required_block();
         let min_height = if let Some(block) = required_block {
             block.height
-        } else if self.has_justified_block() && self.missing_nominee.is_none() {
+        } else if self.has_justified_block()
+            && self.missing_nominee.is_none()
+            && !self.checkpoints.is_reset_pending
+        {
             self.get_adopted_point().height
         } else {
             justified.height
@@ -393,11 +399,13 @@ impl Chain {
         let leaves = self.tree.iter_leaves(tip.map_or(0, |header| header.height));
         let competing = leaves.filter(|header| self.tree.is_ancestor(base, header.hash()));
         let adopted_tip = tip.map(Header::hash).into_iter();
+        let peer_tips = self.header_sync.iter_peer_tips().map(|(_, tip)| tip.hash);
         let targets = adopted_tip
             .chain(competing.map(Header::hash))
             .chain([base])
             .chain(self.list_nominee_targets())
             .chain(self.header_sync.iter_horizon_blocks())
+            .chain(peer_tips.filter(|_| self.checkpoints.is_reset_pending))
             .filter(|hash| self.is_linked(hash))
             .chain(self.required_history.find_linked_tip(&self.tree));
         let candidates = adoption::list_candidates(&self.tree, targets, snapshot_height);

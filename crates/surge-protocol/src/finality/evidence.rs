@@ -29,7 +29,8 @@ pub(super) fn has_every_majority(
 ///
 /// The next committee needs only one nomination of a block of its epoch, and this node may never
 /// have received that certificate. So it counts from the start of that epoch, unless `link` shows
-/// that the rounds still succeed and still nominate earlier blocks. Protocol version 1 changes the
+/// that its voters still nominate earlier blocks. Only a link that justifies a new block shows that,
+/// because any other may merely renew an old nomination. Protocol version 1 changes the
 /// committee without a nomination, so there the source's committee may be confirming too.
 fn list_snapshot_indexes(
     config: &ChainConfig,
@@ -41,7 +42,7 @@ fn list_snapshot_indexes(
     let mut blocks = iter::once(&view.confirmed).chain(&view.unconfirmed);
     let may_have_changed =
         is_in_later_epoch(config.get_slot(config.get_round_start(link.target.round)))
-            && !(link.is_finalizing()
+            && !(link.target.height > link.source.height
                 && blocks.any(|block| {
                     Some(block.hash) == link.nominee && !is_in_later_epoch(block.slot)
                 }));

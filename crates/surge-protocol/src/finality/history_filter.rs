@@ -11,7 +11,8 @@ use super::Finality;
 use crate::{ChainView, chain::Chain};
 
 impl Finality {
-    /// Finds which blocks of the waiting certificates are linked to the required ones.
+    /// Finds which blocks of the waiting certificates are linked to the required ones, and which
+    /// the node has recovered since a reset.
     pub(crate) fn update_linked_blocks(&mut self, chain: &Chain) {
         self.linked_blocks = chain.find_unconfirmed_required_block().map(|_| {
             let received = self
@@ -24,6 +25,23 @@ impl Finality {
             blocks.retain(|hash| chain.is_linked(hash));
             blocks
         });
+        let certificates = self
+            .peers
+            .values()
+            .flat_map(|peer| peer.iter_certificates());
+        let justified = self.justified();
+        let has_resumed = Some(justified.round) > self.reset_round;
+        let targets = certificates
+            .map(|certificate| certificate.link.target)
+            .filter(|target| {
+                Some(target.round) <= self.reset_round
+                    && chain.is_adopted(&target.block)
+                    && (!has_resumed || chain.is_ancestor(justified.block, target.block))
+            });
+        self.recovered_blocks = (
+            justified.round,
+            targets.map(|target| target.block).collect(),
+        );
     }
 
     /// Returns whether the block of `checkpoint` may conflict with a required one.
@@ -37,7 +55,10 @@ impl Finality {
     /// to a history that was given up.
     pub(super) fn is_obsolete(&self, view: &ChainView, link: &CheckpointLink) -> bool {
         let round = link.target.round;
-        (round < self.finalized().round || Some(round) <= self.reset_round)
+        let (justified_round, recovered_blocks) = &self.recovered_blocks;
+        let is_recovered = *justified_round == self.newest_proofs().state.justified.round
+            && recovered_blocks.contains(&link.target.block);
+        (round < self.finalized().round || Some(round) <= self.reset_round && !is_recovered)
             && !is_in_view(view, link.target)
     }
 }

@@ -57,6 +57,9 @@ pub struct Finality {
     record_state: RecordState,
     /// See [`SigningRecord::reset_round`].
     reset_round: Option<Round>,
+    /// A justified round, and the adopted targets of certificates up to `reset_round` that its
+    /// checkpoint does not rule out.
+    recovered_blocks: (Round, BTreeSet<BlockHash>),
     /// The blocks of waiting certificates that are linked to the required ones. `None` once those
     /// are confirmed.
     linked_blocks: Option<BTreeSet<BlockHash>>,
@@ -97,7 +100,14 @@ impl Finality {
                 durable.apply_certificate(certificate);
             }
         }
-        let durable = durable.with_certificates(recovered.justified.as_slice());
+        durable = durable.with_certificates(recovered.justified.as_slice());
+        let confirmed = &recovered.confirmed;
+        if record.reset_round.is_some() && durable.state.justified.height < confirmed.height {
+            // Only the proof of a lost descendant covered this block, as during a snapshot sync.
+            let round = config.get_round(config.get_slot_start(confirmed.slot));
+            let checkpoint = Checkpoint::from_block(confirmed, round);
+            (durable.state.finalized, durable.state.justified) = (checkpoint, checkpoint);
+        }
         let mut recorded = record.certificates;
         let recorded_proofs = Proofs::new(config.genesis_hash).with_certificates(&recorded);
         let is_record_stale = (durable.list_certificates().iter())
@@ -120,6 +130,7 @@ impl Finality {
                 false => RecordState::Current,
             },
             reset_round: record.reset_round,
+            recovered_blocks: Default::default(),
             linked_blocks: None,
             demanded_height: None,
             demanded_checkpoint: None,
@@ -154,6 +165,7 @@ impl Finality {
             justified: self.justified(),
             finalized: self.finalized(),
             older_finalized: self.durable.older_finalized,
+            is_reset_pending: Some(self.justified().round) <= self.reset_round,
             nominee: self.durable.state.nomination.map(|(_, block)| block),
         }
     }

@@ -14,13 +14,17 @@ use crate::{
 const EPOCH_LENGTH_SLOTS: u64 = 400;
 
 /// Returns a node whose chain has reached epoch 2, and the last block of epoch 1, which it has
-/// confirmed. Pool 0 has `retired_percent` of the stake until then, and none in epoch 2.
-fn create_committee_change(retired_percent: u64) -> (Harness, Arc<AppliedBlock>) {
+/// confirmed. Until then, three pools have `percents` of the stake. In epoch 2 the first has
+/// retired.
+pub fn create_committee_change(
+    percents: [u64; 3],
+    committee_size: u16,
+) -> (Harness, Arc<AppliedBlock>) {
     let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
-        let percents = [retired_percent, 99 - retired_percent, 1];
         for (pool, percent) in genesis.ledger.pools.iter_mut().zip(percents) {
             pool.stake = percent * 10_000_000;
         }
+        genesis.consensus.committee_size = committee_size;
         genesis.consensus.confirmation_depth = 2;
         genesis.consensus.epoch_length_slots = EPOCH_LENGTH_SLOTS;
     });
@@ -71,7 +75,7 @@ fn certify_block(
 
 #[test]
 fn certificate_is_evidence_only_with_a_majority_of_the_next_committee() {
-    let (mut harness, last_block) = create_committee_change(80);
+    let (mut harness, last_block) = create_committee_change([80, 19, 1], 4);
     let next_hash = harness.view.unconfirmed[0].hash;
     for nominee in [Some(next_hash), None] {
         for (pool_indexes, expected) in [(0..1, Err(Problem::NoMajorityEvidence)), (0..2, Ok(()))] {
@@ -85,7 +89,7 @@ fn certificate_is_evidence_only_with_a_majority_of_the_next_committee() {
 
 #[test]
 fn votes_need_a_majority_of_the_next_committee_even_if_the_node_missed_its_nomination() {
-    let (mut harness, _) = create_committee_change(60);
+    let (mut harness, _) = create_committee_change([60, 39, 1], 4);
     let config = harness.network.config.clone();
     harness.run_until(config.get_round_start(config.get_round(harness.now) + 1));
     for (pool_index, expected) in [(0, Err(Problem::NoMajorityEvidence)), (1, Ok(()))] {
@@ -95,8 +99,25 @@ fn votes_need_a_majority_of_the_next_committee_even_if_the_node_missed_its_nomin
 }
 
 #[test]
-fn committee_suffices_while_it_nominates_blocks_of_its_own_epoch() {
-    let (mut harness, last_block) = create_committee_change(80);
+fn committee_suffices_while_it_nominates_new_blocks_of_its_own_epoch_but_not_for_a_renewal() {
+    let (mut harness, last_block) = create_committee_change([80, 19, 1], 4);
     certify_block(&mut harness, &last_block, Some(last_block.hash), 0..1);
+    assert_eq!(
+        harness.readiness.check_absence(),
+        Err(Problem::NoMajorityEvidence)
+    );
+
+    let mut link = harness.disk.justified.as_ref().unwrap().link;
+    link.source.height -= 1;
+    link.source.block = last_block.header.as_ref().unwrap().parent_hash;
+    link.source.round += 1;
+    link.target.round += 1;
+    harness.run_rounds(1);
+    harness.send_message(create_status(Some(certify_link(
+        &harness.network,
+        link,
+        0..1,
+    ))));
+    harness.run_for_ms(100);
     assert_eq!(harness.readiness.check_absence(), Ok(()));
 }

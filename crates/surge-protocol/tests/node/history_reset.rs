@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use surge_consensus::*;
-use surge_protocol::{ChainPoint, finality::SigningRecord};
+use surge_protocol::{
+    ChainPoint, RecoveredState,
+    finality::{Finality, SigningRecord},
+};
 
 use crate::{
-    confirmation::certify_link,
+    confirmation::{certify_link, create_proof},
     harness::{Harness, create_status},
     sync_status::create_confirmed_chain,
 };
@@ -90,4 +93,64 @@ fn reset_node_votes_from_a_stored_finalized_block_whose_proof_has_a_lost_target(
     harness.run_rounds(3);
     assert_eq!(harness.voted_links[0].source, link.source);
     assert_eq!(harness.view.confirmed.height, 3);
+}
+
+#[test]
+fn reset_node_leaves_a_longer_fork_for_the_returning_history_unless_a_quorum_justified_that_fork() {
+    for is_fork_justified in [false, true] {
+        let (mut harness, lost, lost_proof) = reset_node();
+        harness.run_rounds(3);
+        let fork = harness.create_fork(&harness.get_tip(), 20);
+        harness.announce_tip(&fork[19]);
+        if is_fork_justified {
+            let mut link = *harness.voted_links.last().unwrap();
+            link.target = Checkpoint::from_block(&fork[0], link.target.round);
+            harness.announce_tip(&lost[9]);
+            harness.send_message(create_status(Some(certify_link(
+                &harness.network,
+                link,
+                0..2,
+            ))));
+        }
+        harness.send_message(create_status(Some(lost_proof)));
+        harness.announce_tip(&lost[9]);
+        let expected = if is_fork_justified {
+            (fork[19].hash, 3)
+        } else {
+            (lost[9].hash, 13)
+        };
+        assert_eq!(
+            (harness.get_tip().hash, harness.view.confirmed.height),
+            expected
+        );
+    }
+}
+
+#[test]
+fn reset_node_accepts_the_certificate_that_a_snapshot_of_a_pruned_history_needs() {
+    let (mut harness, ..) = reset_node();
+    harness.run_rounds(1);
+    let pruned = harness.create_endorser_block(0..10);
+    let prefix = (harness.network).commit_endorser_block(&harness.get_tip(), &pruned, &[]);
+    let blocks = harness.create_fork(&prefix[1], 5);
+    harness.serve_blocks(&prefix);
+    let round = harness.signing_record.reset_round.unwrap();
+    let proof = create_proof(&harness.network, &blocks[2], round - 1, 2);
+    harness.send_message(create_status(Some(proof)));
+    harness.announce_tip(&blocks[4]);
+    assert_eq!(
+        harness.get_metric("finalized_height", None),
+        blocks[2].height
+    );
+}
+
+#[test]
+fn reset_resumes_from_a_confirmed_block_that_has_no_stored_proof() {
+    let (harness, blocks) = create_confirmed_chain();
+    let config = harness.network.config.clone();
+    let mut record = harness.signing_record.clone();
+    record.reset_history(Some(config.get_round(harness.now)));
+    let recovered = RecoveredState::from_genesis(blocks[2].clone());
+    let finality = Finality::new(config, None, &recovered, record, harness.now);
+    assert_eq!(finality.justified().block, blocks[2].hash);
 }
