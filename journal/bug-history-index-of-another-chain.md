@@ -28,3 +28,7 @@ Taking both scans of a backup at one instant was not enough: it helps neither ex
 the UTxO set for a truncation; history routes answer 503 meanwhile. Neither was timed. Earlier releases ignore the new entries.
 
 **Tests.** `restored_index` in `surge-node/tests/api`. All four failed before the fix, one with the original panic.
+
+**Regression,** found by a second tester, a model. One damaged object that no peer could supply restarted the comparison of
+postings without end, so an intact index answered 503 after the upgrade. An unreadable block is now compared by its count
+alone, like a pruned one. `a_damaged_body_does_not_block_a_legacy_index` failed before that.

@@ -13,3 +13,7 @@ accept loop waits only while 256 evicted connections have yet to close, so for a
 **Cost.** A request that starts after its connection's eviction has less than the whole grace period.
 
 **Test.** `requests_do_not_postpone_an_eviction` in `api/connections.rs`. It failed before the fix.
+
+**Regression,** found by a second tester, a model. A full table closed about 6 of 8 streams that a token holder opened
+concurrently, because it evicted them before they had presented the token. A connection's first token now returns it to
+the table and evicts another. `a_token_in_the_grace_period_moves_the_eviction_to_an_anonymous_connection` failed before that.

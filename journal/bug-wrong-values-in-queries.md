@@ -19,3 +19,8 @@ Rebuilding the index removes that limit.
 `a_deregistered_account_has_the_epoch_of_its_deregistration`,
 `a_failed_script_has_only_collateral_inputs_and_is_no_run_of_its_script` and
 `a_genesis_pool_has_a_reward_address_of_its_network`. Each failed before the fix.
+
+**Regression,** found by a second tester, a model. After an upgrade, `/assets/{asset}` answered 410 if the search for metadata
+reached a mint that an earlier release had indexed and that was pruned. The search now ends there, and answers 410 only if
+that is the newest mint. The metadata of such an older mint is lost, so `onchain_metadata` is null, as in the earlier release.
+`an_asset_in_a_legacy_index_is_served_unless_its_newest_mint_is_pruned` failed before that.

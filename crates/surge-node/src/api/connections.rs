@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::access::ClientId;
@@ -25,8 +26,8 @@ const GRACE_PERIOD: Duration = Duration::from_millis(400);
 /// new connections to one per turn of the run queue.
 pub const MAX_CLOSING_COUNT: usize = 256;
 
-/// The time at which an evicted connection closes.
-type Eviction = Arc<SetOnce<Instant>>;
+/// The time at which an evicted connection closes. `None` while the connection is in the table.
+type Eviction = Arc<watch::Sender<Option<Instant>>>;
 
 struct Entry {
     eviction: Eviction,
@@ -99,7 +100,7 @@ impl ConnectionTable {
 
     /// Adds a connection from `address`. In a full table, it first evicts one.
     pub async fn insert(self: &Arc<Self>, address: IpAddr) -> Arc<Connection> {
-        self.free_entry();
+        self.free_entry(&mut self.entries.lock());
         let permit = self.permits.clone().acquire_owned().await;
         let eviction = Eviction::default();
         let client = ClientId::from_address(address);
@@ -108,21 +109,19 @@ impl ConnectionTable {
             address,
             table: self.clone(),
             key: Mutex::new(key),
+            has_presented_token: AtomicBool::new(false),
             eviction,
             _permit: permit.expect("the semaphore is never closed"),
         })
     }
 
-    fn free_entry(&self) {
-        let mut entries = self.entries.lock();
-        if entries.count >= self.capacity
+    fn free_entry(&self, entries: &mut Entries) {
+        while entries.count >= self.capacity
             && let Some(key) = entries.select_victim(self.capacity / ANONYMOUS_RESERVE_DIVISOR)
             && let deadline = entries.by_client[&key.0][&key.1].evictable_at
             && let Some(eviction) = entries.remove(key)
         {
-            eviction
-                .set(deadline)
-                .expect("an evicted connection never returns to the table");
+            eviction.send_replace(Some(deadline));
         }
     }
 }
@@ -132,21 +131,39 @@ pub struct Connection {
     pub address: IpAddr,
     table: Arc<ConnectionTable>,
     key: Mutex<EntryKey>,
+    has_presented_token: AtomicBool,
     eviction: Eviction,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Connection {
     /// Makes this the most recently used connection of `client`.
+    ///
+    /// A connection counts as anonymous until its first token, so that token moves a pending
+    /// eviction to another connection. Later requests cannot: polling would block [`ConnectionTable::insert`].
     pub fn record_request(&self, client: ClientId) {
         let (mut key, mut entries) = (self.key.lock(), self.table.entries.lock());
+        let is_first_token =
+            client.has_token() && !self.has_presented_token.swap(true, Ordering::Relaxed);
         if let Some(eviction) = entries.remove(*key) {
             *key = entries.insert(client, eviction);
+        } else if is_first_token {
+            self.eviction.send_replace(None);
+            self.table.free_entry(&mut entries);
+            *key = entries.insert(client, self.eviction.clone());
         }
     }
 
     pub async fn wait_for_eviction(&self) {
-        sleep_until(*self.eviction.wait().await).await;
+        let mut receiver = self.eviction.subscribe();
+        loop {
+            let deadline = *receiver.borrow_and_update();
+            match deadline {
+                Some(deadline) if deadline <= Instant::now() => return,
+                Some(deadline) => sleep_until(deadline).await,
+                None => receiver.changed().await.expect("`self` owns the sender"),
+            }
+        }
     }
 }
 
@@ -160,6 +177,11 @@ impl Drop for Connection {
 mod tests {
     use super::*;
 
+    async fn is_closed_before_timeout(connection: &Connection) -> bool {
+        let eviction = tokio::time::timeout(10 * GRACE_PERIOD, connection.wait_for_eviction());
+        eviction.await.is_ok()
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_full_table_admits_a_connection_before_the_evicted_one_has_closed() {
         let (table, address, start) = (
@@ -170,8 +192,44 @@ mod tests {
         let first = table.insert(address).await;
         let _second = table.insert(address).await;
         assert_eq!(start.elapsed(), Duration::ZERO);
-        first.wait_for_eviction().await;
+        assert!(is_closed_before_timeout(&first).await);
         assert_eq!(start.elapsed(), GRACE_PERIOD);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_token_in_the_grace_period_moves_the_eviction_to_an_anonymous_connection() {
+        let table = ConnectionTable::new(16);
+        let mut connections = Vec::new();
+        for byte in (1..=16).chain([17; 8]) {
+            connections.push(table.insert([127, 0, 0, byte].into()).await);
+        }
+        let present_tokens = async {
+            tokio::time::sleep(GRACE_PERIOD / 2).await;
+            for connection in &connections[16..] {
+                connection.record_request(ClientId::Token(Default::default()));
+            }
+        };
+        let closures = connections
+            .iter()
+            .map(|open| is_closed_before_timeout(open));
+        let (is_closed, ()) =
+            tokio::join!(futures_util::future::join_all(closures), present_tokens);
+        assert_eq!(is_closed, Vec::from_iter((0..24).map(|index| index < 8)));
+        assert_eq!(table.entries.lock().count, 16);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_first_token_of_a_connection_cancels_an_eviction() {
+        let (table, address) = (ConnectionTable::new(1), [127, 0, 0, 1].into());
+        let (polling, token) = (
+            table.insert(address).await,
+            ClientId::Token(Default::default()),
+        );
+        polling.record_request(token);
+        polling.record_request(ClientId::from_address(address));
+        let _second = table.insert(address).await;
+        polling.record_request(token);
+        assert!(is_closed_before_timeout(&polling).await);
     }
 
     #[tokio::test(start_paused = true)]

@@ -253,23 +253,35 @@ async fn a_block_that_arrives_during_a_query_hides_no_transaction() {
     assert_eq!(script["type"], "timelock");
 }
 
-#[tokio::test]
-async fn token_metadata_survives_a_mint_without_metadata_and_pruning() {
-    use pallas_primitives::Metadatum;
-    let mut fixture = Fixture::start().await;
-    let (plain, asset, _) = fixture.create_mint(0, 10);
-    for (fund_index, name) in [(1, "old"), (2, "new")] {
+impl Fixture {
+    /// Mints one unit of `asset`, with `name` in its CIP-25 metadata.
+    pub fn create_named_mint(
+        &self,
+        fund_index: usize,
+        asset: &surge_ledger::AssetId,
+        name: &str,
+    ) -> Transaction {
+        use pallas_primitives::Metadatum;
         let keys = ["name".into(), "token".into(), asset.policy.to_string()];
         let metadatum = keys
             .into_iter()
             .fold(Metadatum::Text(name.into()), |value, key| {
                 Metadatum::Map(vec![(Metadatum::Text(key), value)].into())
             });
-        let builder = (fixture.network.begin_payment(fund_index))
+        let builder = (self.network.begin_payment(fund_index))
             .mint_asset(asset.clone(), 1)
-            .add_script(fixture.create_policy())
+            .add_script(self.create_policy())
             .set_metadata(721, &metadatum);
-        fixture.include_transactions(&[&fixture.network.sign_transaction(builder)]);
+        self.network.sign_transaction(builder)
+    }
+}
+
+#[tokio::test]
+async fn token_metadata_survives_a_mint_without_metadata_and_pruning() {
+    let mut fixture = Fixture::start().await;
+    let (plain, asset, _) = fixture.create_mint(0, 10);
+    for (fund_index, name) in [(1, "old"), (2, "new")] {
+        fixture.include_transactions(&[&fixture.create_named_mint(fund_index, &asset, name)]);
     }
     fixture.include_transactions(&[&plain]);
     for _ in 0..2 {

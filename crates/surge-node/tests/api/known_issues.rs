@@ -184,3 +184,62 @@ async fn failed_script_without_outputs_that_an_earlier_release_pruned_is_not_con
         "a failed script is reported as confirmed"
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "pages without a block omit outputs")]
+async fn v1_pages_without_a_block_form_one_list_across_the_end_of_a_backfill() {
+    let mut fixture = Fixture::start().await;
+    let blocks = fixture.skip_payments();
+    let first = fixture.get_page("/v1", 1, "").await;
+    for block in &blocks {
+        fixture.backfill_block(block).await;
+        fixture.include_transactions(&[]);
+    }
+    let second = fixture.get_page("/v1", 2, "").await;
+    let omitted_count = paging::count_omitted([&first, &second], &blocks);
+    assert_eq!(omitted_count, 0, "pages without a block omit outputs");
+}
+
+#[tokio::test]
+#[should_panic(expected = "status codes of a stored datum are [410, 410]")]
+async fn a_pruned_node_serves_the_datum_of_every_stored_output() {
+    let mut fixture = Fixture::start().await;
+    let [(unspent, _, address), (spent, ..)] = [0, 1].map(|index| fixture.create_mint(index, 10));
+    fixture.wait_for_history(&address, &[]).await;
+    fixture.include_transactions(&[&unspent, &spent]);
+    fixture.prune_all_blocks().await;
+    fixture.include_transactions(&[&fixture.create_burn(&spent)]);
+    fixture.confirm_blocks(1);
+    let hash = surge_ledger::Datum::Inline(&[7]).hash();
+    let path = format!("/api/v0/scripts/datum/{hash}/cbor");
+    let status_with_retained_spender = fixture.get_status_code(&path).await;
+    fixture.prune_all_blocks().await;
+    let status_codes = [
+        status_with_retained_spender,
+        fixture.get_status_code(&path).await,
+    ];
+    assert_eq!(
+        status_codes,
+        [200, 200],
+        "status codes of a stored datum are {status_codes:?}"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the metadata of a pruned mint is absent")]
+async fn an_asset_has_the_metadata_of_a_mint_that_an_earlier_release_pruned() {
+    let mut fixture = Fixture::start_with_admin_token().await;
+    let (plain, asset, address) = fixture.create_mint(0, 10);
+    fixture.wait_for_history(&address, &[]).await;
+    fixture.include_transactions(&[&fixture.create_named_mint(1, &asset, "old")]);
+    fixture.prune_all_blocks().await;
+    let mut fixture = fixture.restart_with_legacy_index().await;
+    fixture.include_transactions(&[&plain]);
+    fixture.wait_for_history(&address, &[&plain]).await;
+    let description = fixture.get_json(&format!("/api/v0/assets/{asset}")).await;
+    assert_eq!(
+        description["onchain_metadata"],
+        json!({"name": "old"}),
+        "the metadata of a pruned mint is absent"
+    );
+}

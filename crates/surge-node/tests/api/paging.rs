@@ -29,7 +29,7 @@ impl Fixture {
     }
 
     /// Backfills `block`, and waits until the store has the positions of its outputs.
-    async fn backfill_block(&self, block: &AppliedBlock) {
+    pub async fn backfill_block(&self, block: &AppliedBlock) {
         let data = BlockData {
             height: block.height,
             body: block.body.clone(),

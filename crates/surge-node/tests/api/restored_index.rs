@@ -34,7 +34,7 @@ impl Fixture {
         Self::start_in_directory(self.network, ApiConfig::default(), directory).await
     }
 
-    async fn wait_for_history(&self, address: &Address, expected: &[&Transaction]) {
+    pub async fn wait_for_history(&self, address: &Address, expected: &[&Transaction]) {
         let path = format!("/api/v0/addresses/{address}/transactions");
         let wait_for_index = async { while self.get_status_code(&path).await == 503 {} };
         tokio::time::timeout(Duration::from_secs(60), wait_for_index)
@@ -151,5 +151,79 @@ async fn an_index_without_hashes_is_not_trusted_for_its_transaction_counts() {
     fixture.include_transactions(&[&mint]);
     fixture.confirm_blocks(1);
     let fixture = fixture.restart_with_foreign_index().await;
+    fixture.wait_for_history(&address, &[&mint]).await;
+}
+
+impl Fixture {
+    /// Restarts with the index as an earlier release wrote it: without block hashes and token metadata.
+    pub async fn restart_with_legacy_index(self) -> Self {
+        let [source, directory] = [
+            self.copy_data_directory().await,
+            self.copy_data_directory().await,
+        ];
+        std::fs::remove_dir_all(directory.path().join("history")).unwrap();
+        let [current, legacy] = [&source, &directory]
+            .map(|root| HistoryIndex::open(&root.path().join("history")).unwrap());
+        let outputs = self.view.confirmed.ledger.iter_outputs();
+        let owners = outputs.map(|(reference, output)| (reference, output.address()));
+        legacy.set_base(0, owners).unwrap();
+        for height in 1..=self.view.confirmed.height {
+            let mut postings = current.get_block_postings(height).unwrap();
+            for amount in postings.iter_mut().flat_map(|posting| &mut posting.amount) {
+                amount.token_metadata = None;
+            }
+            let [totals, previous] =
+                [height, height - 1].map(|height| current.get_totals(height).unwrap());
+            let block = surge_storage::IndexedBlock {
+                postings,
+                owners: Vec::new(),
+                totals: totals.combine(previous, u128::strict_sub),
+            };
+            legacy.append_block(&block).unwrap();
+        }
+        drop((current, legacy));
+        Self::start_in_directory(self.network, ApiConfig::default(), directory).await
+    }
+}
+
+#[tokio::test]
+async fn an_asset_in_a_legacy_index_is_served_unless_its_newest_mint_is_pruned() {
+    let mut fixture = Fixture::start_with_admin_token().await;
+    let [(pruned, asset, address), (retained, ..), (later, ..)] =
+        [0, 1, 2].map(|index| fixture.create_mint(index, 10));
+    fixture.wait_for_history(&address, &[]).await;
+    fixture.include_transactions(&[&pruned]);
+    fixture.prune_all_blocks().await;
+    fixture.include_transactions(&[&retained]);
+    fixture.confirm_blocks(1);
+    fixture
+        .wait_for_history(&address, &[&pruned, &retained])
+        .await;
+
+    let mut fixture = fixture.restart_with_legacy_index().await;
+    fixture
+        .wait_for_history(&address, &[&pruned, &retained])
+        .await;
+    let path = format!("/api/v0/assets/{asset}");
+    assert_eq!(fixture.get_json(&path).await["quantity"], "20");
+    fixture.prune_all_blocks().await;
+    assert_eq!(fixture.get_status_code(&path).await, 410);
+    fixture.include_transactions(&[&later]);
+    assert_eq!(fixture.get_json(&path).await["quantity"], "30");
+}
+
+#[tokio::test]
+async fn a_damaged_body_does_not_block_a_legacy_index() {
+    let mut fixture = Fixture::start_with_admin_token().await;
+    let (mint, _, address) = fixture.create_mint(0, 10);
+    fixture.include_transactions(&[&mint]);
+    let damaged_hash = fixture.view.tip().hash;
+    fixture.include_transactions(&[]);
+    fixture.confirm_blocks(2);
+    fixture.wait_for_history(&address, &[&mint]).await;
+    fixture.write_object(Object::Body(damaged_hash, Default::default()));
+
+    let fixture = fixture.restart_with_legacy_index().await;
+    assert_eq!(fixture.get_status_code("/v1/blocks/1/raw").await, 503);
     fixture.wait_for_history(&address, &[&mint]).await;
 }

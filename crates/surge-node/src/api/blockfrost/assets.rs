@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use axum::Extension;
 use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
 use axum::response::Response;
 use indexmap::IndexMap;
 use pallas_primitives::{BigInt, PlutusData};
@@ -52,6 +53,7 @@ pub async fn describe_asset(
         let (mut quantity, mut mint_count) = (quantity.unwrap_or(0), 0_u64);
         // The mints that may have the newest metadata, oldest first.
         let mut candidates = VecDeque::new();
+        let mut is_newest_mint_legacy = false;
         for mint in chain
             .request_history(&client)?
             .iter_matches(&Term::Mint(asset.clone()))?
@@ -62,8 +64,11 @@ pub async fn describe_asset(
             }
             quantity += mint.quantity;
             mint_count += 1;
+            if mint.quantity <= 0 {
+                continue;
+            }
+            is_newest_mint_legacy = mint.token_metadata.is_none();
             match mint.token_metadata {
-                _ if mint.quantity <= 0 => continue,
                 Some((0, _)) => continue,
                 Some(_) => candidates.clear(),
                 // The oldest stays, because a token's first mint usually has its metadata.
@@ -75,7 +80,7 @@ pub async fn describe_asset(
         let first_id = first_id.ok_or_else(|| report_unknown_asset(&asset))?;
         let (metadata, standard) = match find_cip68_metadata(chain, &asset) {
             Some((metadata, standard)) => (Some(metadata.to_string()), Some(standard)),
-            None => find_cip25_metadata(chain, candidates, &asset)?.unzip(),
+            None => find_cip25_metadata(chain, candidates, is_newest_mint_legacy, &asset)?.unzip(),
         };
         let fields = json!({
             "asset": asset.to_string(),
@@ -137,14 +142,22 @@ fn compute_fingerprint(asset: &AssetId) -> String {
 }
 
 /// Returns the newest metadata among `mints`, and the name of its standard.
+///
+/// The search ends at a pruned legacy mint, which an earlier release indexed without its metadata.
+/// It fails with 410 only if that is the asset's newest mint.
 fn find_cip25_metadata(
     chain: &Chain,
     mints: VecDeque<Match>,
+    is_newest_mint_legacy: bool,
     asset: &AssetId,
 ) -> ApiResult<Option<(String, String)>> {
-    for mint in mints.into_iter().rev() {
+    for (index, mint) in mints.into_iter().rev().enumerate() {
+        let is_newest = is_newest_mint_legacy && index == 0;
         let entry = match mint.token_metadata {
-            None => MintMetadata::new(&*chain.get_transaction_at(mint.location)?).find_entry(asset),
+            None => match chain.get_transaction_at(mint.location) {
+                Err(error) if error.status == StatusCode::GONE && !is_newest => break,
+                transaction => MintMetadata::new(&*transaction?).find_entry(asset),
+            },
             entry => entry,
         };
         if let Some((version, json)) = entry {
