@@ -219,3 +219,19 @@ fn relays_outvote_the_wrong_clock_of_their_producer() {
         "the producer ignores the clocks of its relays"
     );
 }
+
+/// Expected failures: each test asserts the correct behaviour for a known issue of the README.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "an unsampled peer with 1% of the stake confirmed the step")]
+    fn peer_with_little_stake_does_not_confirm_a_wrong_step() {
+        let mut fixture = Fixture::new(0, &[(1, false, HOUR_MS)]);
+        assert_eq!(
+            fixture.run_for(10, HOUR_MS),
+            0,
+            "an unsampled peer with 1% of the stake confirmed the step"
+        );
+    }
+}

@@ -6,6 +6,7 @@ pub mod directory_syncs;
 mod eb_files;
 mod indexes;
 mod journals;
+mod known_issues;
 mod maintenance;
 mod outputs;
 mod records;

@@ -68,3 +68,21 @@ fn a_child_of_both_sides_of_a_conflict_is_refused_if_an_eb_has_one_side() {
 fn evicted_expiries_become_final_in_time() {
     crate::stake::assert_old_chain_becomes_final(150);
 }
+
+#[test]
+#[should_panic(expected = "the cheaper rival was admitted")]
+fn an_unreadable_admission_holds_its_inputs_against_a_cheaper_rival() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [original, rival] = [200, 100].map(|fee_percent| create_bid(&network, 0, fee_percent));
+    node.submit_transaction(&original).unwrap();
+    node.submit_transaction(&rival).unwrap_err();
+    node.restart_mempool();
+    node.store.unreadable_ids = vec![original.id()];
+    node.set_problems([]);
+    node.advance_seconds(5);
+    assert!(
+        node.submit_transaction(&rival).is_err(),
+        "the cheaper rival was admitted"
+    );
+}
