@@ -1,5 +1,7 @@
 //! Answers and statuses for which the mempool lacks the information.
 
+use surge_ledger::StakeAction;
+
 use crate::{dependencies::add_registration, node::*};
 
 #[test]
@@ -84,5 +86,69 @@ fn an_unreadable_admission_holds_its_inputs_against_a_cheaper_rival() {
     assert!(
         node.submit_transaction(&rival).is_err(),
         "the cheaper rival was admitted"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the pending view omits admitted delegations")]
+fn a_restarted_node_lists_a_whole_chain_of_pending_delegations() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let mut parent = network.sign_transaction(add_registration(network.begin_payment(0), &network));
+    node.add_body(&[&parent]);
+    node.confirm_tip();
+    let delegation_count = 200;
+    for _ in 0..delegation_count {
+        let action = StakeAction::Delegate {
+            credential: network.wallet_address.payment_credential(),
+            pool_id: network.pools[0].genesis_pool.id,
+        };
+        parent = network.sign_transaction(begin_child(&[&parent]).add_stake_action(action));
+        // Admission is retried for up to 5 s while its work budget refills.
+        let is_admitted = (0..50).any(|_| {
+            node.submit_transaction(&parent)
+                .inspect_err(|_| node.advance_step())
+                .is_ok()
+        });
+        assert!(is_admitted);
+    }
+    node.advance_step();
+    assert_eq!(node.list_pending().len(), delegation_count);
+
+    node.restart_mempool();
+    node.set_problems([]);
+    let is_loaded = (0..3_000).any(|_| {
+        node.advance_step();
+        !node.mempool.is_loading_admissions()
+    });
+    assert!(is_loaded);
+    node.advance_step();
+    assert_eq!(
+        node.list_pending().len(),
+        delegation_count,
+        "the pending view omits admitted delegations"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the replaced payment was revived")]
+fn a_replacement_with_an_expired_parent_is_revived_before_the_payment_that_it_replaced() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let (original, parent) = (create_bid(&network, 0, 120), create_bid(&network, 1, 100));
+    let (reference, output) = &network.funds[0];
+    let [replacement, rival] = [begin_child(&[&parent]), network.begin_payment(1)].map(|builder| {
+        network.sign_transaction(builder.add_input(*reference, output).set_fee_percent(300))
+    });
+    for transaction in [&parent, &original, &replacement] {
+        node.submit_transaction(transaction).unwrap();
+    }
+    assert!(node.get_expiry(&original).is_some());
+    node.add_body(&[&rival]);
+    node.roll_back_chain();
+    node.advance_seconds(6);
+    assert!(
+        node.get_expiry(&original).is_some(),
+        "the replaced payment was revived"
     );
 }
