@@ -12,7 +12,14 @@ the node infers success from the existence of output 0. If the body has no outpu
 Pruning now reads the transactions of such a block first, and adds the failed indexes to its record. Every block that
 this release prunes keeps exact statuses, also those that used to become `unavailable`.
 
+A second tester, a model, found that one unreadable sector in such a block's bundle then stopped pruning and reopened
+the store every 5 s. A read error while building the batch no longer fails the writer, and the fourth consecutive attempt
+prunes the block without its outcomes (`unreadable_bundle_delays_pruning_and_does_not_fail_the_writer`).
+
 ## What remains
+
+The same tester found that a block with a damaged bundle is pruned without its outcomes, although a peer has the bundle
+(expected failure `block_with_a_damaged_bundle_is_not_pruned_without_its_script_outcomes`).
 
 For a block that an earlier release has already pruned, the store cannot tell that failure from a successful
 transaction with one output. Requiring outputs 0 and 1 was tried. It turned a successful transaction of the released

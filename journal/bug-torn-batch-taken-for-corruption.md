@@ -24,6 +24,10 @@ The same tester suspected that a running flush, which has already synced the jou
 sealed afterwards. A table would then be durable before its batch, and a crash would set the store aside. fjall's
 source confirms that, so the writer now syncs the journal before it seals a buffer.
 
+A second tester, a model, found that the `*.discarded` file kept a node from starting on the full disk that had torn
+its batch. A tail without an intact batch is now dropped if its copy does not fit
+(`full_disk_discards_a_journal_tail_only_if_it_has_no_intact_batch`).
+
 ## Cost
 
 One XXH3 pass over each journal per start, and one more sync per flush.

@@ -39,6 +39,8 @@ pub struct Database {
     pub(crate) corruption: Arc<CorruptionFlag>,
     pub(crate) index_progress: Mutex<IndexProgress>,
     pub(crate) reclamation: Mutex<Reclamation>,
+    /// Consecutive calls of `prune_history` that failed to read.
+    pub(crate) prune_failure_count: Mutex<u32>,
     pub(crate) spent_outputs: Mutex<SpentOutputQueue>,
     /// The transactions whose final expiry was written since the last sync.
     unsynced_expiries: Mutex<HashSet<TransactionId>>,
@@ -80,6 +82,7 @@ impl Database {
             corruption: writer.corruption.clone(),
             index_progress: Mutex::default(),
             reclamation: Mutex::default(),
+            prune_failure_count: Mutex::default(),
             spent_outputs: Mutex::new(SpentOutputQueue::new(recovered.confirmed.clone())),
             unsynced_expiries: Mutex::default(),
             tables: RwLock::new(Some(writer.tables.clone())),

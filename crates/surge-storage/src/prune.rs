@@ -101,10 +101,21 @@ impl Database {
                 let mut progress = self.index_progress.lock();
                 max_height = max_height.min(progress.advance_to(get_height_below(delay_count)));
             }
-            let deletion_count = writer.prune_history(&self.opener.config, max_height)?;
+            let mut failure_count = self.prune_failure_count.lock();
+            let (batch, deletion_count) =
+                match writer.build_prune_batch(&self.opener.config, max_height, *failure_count) {
+                    // Nothing was written, so the writer stays usable.
+                    Err(error @ StorageError::Io(_)) => {
+                        *failure_count += 1;
+                        return Ok(Err(error));
+                    }
+                    result => result?,
+                };
+            batch.commit()?;
+            *failure_count = 0;
             self.reclamation.lock().add_deletions(deletion_count);
-            Ok(())
-        })
+            Ok(Ok(()))
+        })?
     }
 
     /// Starts to free the space of pruned objects, if `free_bytes` is low and a pass is due.
@@ -124,8 +135,13 @@ impl Database {
 }
 
 impl Writer {
-    /// Deletes objects that no block above `max_height` references, and returns their number.
-    fn prune_history(&self, config: &ChainConfig, max_height: Height) -> Result<usize> {
+    /// Returns a batch that deletes objects that no block above `max_height` references, and their number.
+    fn build_prune_batch(
+        &self,
+        config: &ChainConfig,
+        max_height: Height,
+        failure_count: u32,
+    ) -> Result<(OwnedWriteBatch, usize)> {
         let (reader, tables) = (self.create_reader(), &self.tables);
         let old_height = reader.get_pruned_height()?;
         let max_height = max_height
@@ -136,7 +152,12 @@ impl Writer {
             )
             .max(old_height);
         let mut batch = tables.engine.batch();
-        let pruned_height = store_failed_indexes(&mut batch, &reader, old_height + 1..=max_height)?;
+        let pruned_height = store_failed_indexes(
+            &mut batch,
+            &reader,
+            old_height + 1..=max_height,
+            failure_count,
+        )?;
         let record_count = batch.len();
         // Blocks that are at most this far apart can reference the same bundle.
         let lane = &config.lane;
@@ -173,8 +194,7 @@ impl Writer {
             Prefix::Pruned.to_key(),
             codec::encode(&pruned_height),
         );
-        batch.commit()?;
-        Ok(deletion_count)
+        Ok((batch, deletion_count))
     }
 }
 

@@ -8,18 +8,22 @@ use surge_consensus::Height;
 use surge_ledger::restore_transaction;
 use surge_protocol::{ConfirmedBlock, Object, ObjectKey};
 
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::indexing::store_block_record;
 use crate::reader::Reader;
 
 /// Blocks and transactions after which a call stops, because it delays other writes.
 const MAX_READ_COUNT: u64 = 20_000;
+/// Consecutive calls that return a read error before the object counts as damaged.
+const MAX_READ_FAILURE_COUNT: u32 = 3;
 
 /// Completes the first records of `heights`, and returns the greatest height that may be pruned.
+/// `failure_count` is the number of consecutive earlier calls that failed to read.
 pub fn store_failed_indexes(
     batch: &mut OwnedWriteBatch,
     reader: &Reader,
     heights: RangeInclusive<Height>,
+    failure_count: u32,
 ) -> Result<Height> {
     let mut read_count = 0;
     for height in heights.clone() {
@@ -27,7 +31,13 @@ pub fn store_failed_indexes(
         read_count += 1;
         if record.failed_indexes.is_none() && record.block.transaction_count > 0 {
             read_count += record.block.transaction_count;
-            record.failed_indexes = read_failed_indexes(reader, &record.block)?;
+            record.failed_indexes = match read_failed_indexes(reader, &record.block) {
+                Err(StorageError::Io(error)) if failure_count >= MAX_READ_FAILURE_COUNT => {
+                    tracing::warn!(%error, height, "pruning an unreadable block without its script outcomes");
+                    return Ok(height);
+                }
+                result => result?,
+            };
             store_block_record(batch, &reader.tables, &record);
         }
         if read_count >= MAX_READ_COUNT {

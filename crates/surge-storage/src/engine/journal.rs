@@ -11,9 +11,9 @@ use std::path::{Path, PathBuf};
 
 use fjall::SeqNo;
 
-use super::journal_layout::read_layout;
+use super::journal_layout::{has_intact_successor, read_layout};
 use crate::directory::{replace_file, sync_directory};
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::reader::require;
 
 /// The engine starts the next journal only when the current one is longer than this.
@@ -41,7 +41,7 @@ fn list_journals(path: &Path) -> io::Result<Vec<PathBuf>> {
 /// The engine skips a batch whose sequence number a table has reached, and orders the others by
 /// theirs. The copy therefore raises each number above its predecessor, and the first to just below
 /// its successor. At worst the engine then replays, in order, batches that a table already has.
-pub fn rewrite_journals(path: &Path, free_bytes: u64) -> Result<()> {
+pub fn rewrite_journals(path: &Path, mut free_bytes: u64) -> Result<()> {
     let (journals, mut next_sequence) = (list_journals(path)?, None);
     for (index, journal) in journals.iter().enumerate() {
         let layout = read_layout(open_reader(journal, 0)?)?;
@@ -54,13 +54,8 @@ pub fn rewrite_journals(path: &Path, free_bytes: u64) -> Result<()> {
             format_args!("the end of {}", journal.display()),
         )?;
         if has_tail {
-            // Later batches may be intact, and the only copy of their data.
-            let tail_path =
-                journal.with_extension(format!("{}-{content_end}.discarded", layout.length));
-            tracing::warn!(path = %tail_path.display(), "a journal has a torn or damaged batch; setting its rest aside");
-            replace_file(&tail_path, |copy| {
-                Ok(copy_range(journal, layout.length..content_end, copy)?)
-            })?;
+            save_tail(journal, layout.length..content_end)?;
+            free_bytes = free_bytes.saturating_sub(content_end - layout.length);
         }
         let second = layout
             .sequences
@@ -93,6 +88,27 @@ pub fn rewrite_journals(path: &Path, free_bytes: u64) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Copies `range` of `journal` to a `*.discarded` file, because it may have the only copy of intact
+/// batches. A full disk is no error if it has none, as after the write that filled the disk.
+fn save_tail(journal: &Path, range: Range<u64>) -> Result<()> {
+    let tail_path = journal.with_extension(format!("{}-{}.discarded", range.start, range.end));
+    tracing::warn!(path = %tail_path.display(), "a journal has a torn or damaged batch; setting its rest aside");
+    let result = replace_file(&tail_path, |copy| {
+        Ok(copy_range(journal, range.clone(), copy)?)
+    });
+    if let Err(StorageError::Io(error)) = &result
+        && let io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded = error.kind()
+    {
+        let mut tail = Vec::new();
+        copy_range(journal, range, &mut tail)?;
+        if !has_intact_successor(&tail) {
+            tracing::warn!(%error, path = %journal.display(), "discarding a journal's torn batch without a copy");
+            return Ok(());
+        }
+    }
+    result
 }
 
 fn open_reader(path: &Path, offset: u64) -> io::Result<BufReader<File>> {

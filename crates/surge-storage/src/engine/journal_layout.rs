@@ -37,6 +37,14 @@ pub fn read_layout(journal: impl Read) -> io::Result<Layout> {
     }
 }
 
+/// Returns whether an intact batch follows the torn or damaged one at the start of `tail`.
+pub fn has_intact_successor(tail: &[u8]) -> bool {
+    memchr::memmem::find_iter(tail, &END_MAGIC).any(|offset| {
+        let mut reader = tail[offset + END_MAGIC.len()..].take(u64::MAX);
+        matches!(read_batch(&mut reader), Ok(Some(_)))
+    })
+}
+
 fn get_offset(reader: &io::Take<impl Read>) -> u64 {
     u64::MAX - reader.limit()
 }

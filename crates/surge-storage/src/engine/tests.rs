@@ -81,3 +81,37 @@ fn journal_is_rewritten_in_place_on_a_full_disk() {
         vec![7; 300_000]
     );
 }
+
+#[test]
+fn full_disk_discards_a_journal_tail_only_if_it_has_no_intact_batch() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_keyspace = || {
+        let engine = Engine::open(directory.path(), 1 << 20).unwrap();
+        (engine.keyspace("test", create_options).unwrap(), engine)
+    };
+    for key in ["first", "second", "third"] {
+        open_keyspace().0.insert(key, "value").unwrap();
+    }
+    let path = directory.path().join("0.jnl");
+    let rewrite_on_full_disk = |content: &[u8]| {
+        std::fs::write(&path, content).unwrap();
+        let start = journal_layout::read_layout(content).unwrap().length;
+        let end = content.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+        let temporary_path = path.with_extension(format!("{start}-{end}.tmp"));
+        // Every write of the temporary file fails with ENOSPC.
+        std::os::unix::fs::symlink("/dev/full", temporary_path).unwrap();
+        journal::rewrite_journals(directory.path(), 0)
+    };
+    let content = std::fs::read(&path).unwrap();
+    let offset = memchr::memmem::find(&content, b"second").unwrap();
+
+    let mut damaged = content.clone();
+    damaged[offset] ^= 1;
+    rewrite_on_full_disk(&damaged).unwrap_err();
+    assert!(std::fs::read(&path).unwrap() == damaged);
+
+    rewrite_on_full_disk(&content[..offset]).unwrap();
+    let (keyspace, _engine) = open_keyspace();
+    assert!(keyspace.contains_key("first").unwrap());
+    assert_eq!(keyspace.len().unwrap(), 1);
+}

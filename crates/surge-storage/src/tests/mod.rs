@@ -11,6 +11,7 @@ mod maintenance;
 mod outputs;
 mod records;
 mod replica;
+mod script_outcomes;
 mod snapshot_import;
 
 use std::path::{Path, PathBuf};
