@@ -21,3 +21,6 @@ removed their overload. The quarter is just below their rate, and leaves their w
 such as one with a certificate, is still admitted and never lands.
 
 **Tests.** `tests/mempool/parameters.rs` in `surge-protocol`. Both tests failed before the fix.
+
+A second tester, a model, delayed payments by up to 69 s with 262 transactions that fit neither lane: the reservation skipped them, but the body's
+selection gave up after 256. Both now skip them. The test is `transactions_that_fit_no_body_do_not_hide_a_cheaper_payment`.

@@ -8,11 +8,15 @@ that time, and then could not vote for a day, which stopped confirmation.
 **Cause.** Peers overruled the local clock only with more stake than the pool's own. Its relays share exactly that stake, so they never
 could. Any pool with more stake than all its peers together had the same gap.
 
-**Fix.** Behind relays, the local clock has no weight of its own. Nor does that of a pool with under half of all stake, once the peers that it drew by
-stake all disagree: they are a sample of the other pools.
+**Fix.** Behind relays, the local clock has no vote, and each relay has one.
+
+A first version weighed relays by stake, and also let the sampled peers overrule any pool with under half of all stake. A second tester, a model, stopped two
+producers with one shared relay, and a correct pool of 45% with one of 30%. The second rule weakened Praos, and was undone.
+
+**Still open.** A pool with more stake than all its peers, and a producer that shares its wrong clock with half of its relays, sign for that time.
 
 **Cost.** A producer with a correct clock signs nothing while most of its relays have a wrong one. A pool that did sign for a future slot, because no
 peer could correct it, must still wait for that slot.
 
-**Tests.** `producer_stops_signing_while_its_clock_disagrees_with_its_relay` and
-`minority_pool_with_more_stake_than_all_its_peers_yields_to_the_sampled_ones` in `surge-protocol`. Both failed before the fix.
+**Tests.** `producer_stops_signing_while_its_clock_disagrees_with_its_relay`, `a_relay_of_several_pools_has_one_vote` and
+`one_sampled_peer_does_not_outvote_a_majority` in `surge-protocol`.

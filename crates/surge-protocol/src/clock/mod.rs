@@ -61,16 +61,6 @@ struct Comparison {
     unknown_stake: Coin,
     /// Whether a peer that was drawn by stake agrees, or cannot report.
     has_sampled_support: bool,
-    /// Whether a peer that was drawn by stake disagrees.
-    has_sampled_disagreement: bool,
-}
-
-/// The weight of the local clock in a comparison.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct OwnWeight {
-    /// 0 behind relays, whose clocks carry the pool's stake.
-    pub stake: Coin,
-    pub total_stake: Coin,
 }
 
 /// Every offset is relative to monotonic time.
@@ -158,12 +148,23 @@ impl Clock {
         }
     }
 
+    /// `own_stake` is `None` behind relays. The local clock then has no vote, and each relay has one,
+    /// however many other pools advertise it.
     pub fn handle_tick(
         &mut self,
         effects: &mut Effects,
-        own_weight: OwnWeight,
+        own_stake: Option<Coin>,
         get_weight: impl Fn(PeerId) -> PeerWeight,
     ) {
+        let max_stake = own_stake.map_or(1, |_| Coin::MAX);
+        let own_stake = own_stake.unwrap_or(0);
+        let get_weight = |peer| {
+            let weight = get_weight(peer);
+            PeerWeight {
+                stake: weight.stake.min(max_stake),
+                ..weight
+            }
+        };
         let now = self.monotonic_time;
         if self.query_at <= now {
             self.query_at = now + QUERY_INTERVAL;
@@ -181,13 +182,6 @@ impl Clock {
             self.leading_offset_us = self.find_leading_offset_us(&get_weight);
         }
         let comparison = self.compare_clocks(effects, get_weight);
-        // The sampled peers stand for all other pools, which may have far more stake than the peers.
-        let is_minority = own_weight.stake < own_weight.total_stake.div_ceil(2);
-        let own_stake = if is_minority && comparison.has_sampled_disagreement {
-            0
-        } else {
-            own_weight.stake
-        };
         // Stake alone does not suffice, because a large pool can connect to every node.
         self.is_outvoted = !comparison.has_sampled_support
             && comparison
@@ -295,7 +289,6 @@ impl Clock {
             let is_agreeing = (range.start() - MAX_OFFSET_US..=range.end() + MAX_OFFSET_US)
                 .contains(&self.wall_offset_us);
             comparison.has_sampled_support |= is_agreeing && weight.is_sampled;
-            comparison.has_sampled_disagreement |= !is_agreeing && weight.is_sampled;
             let stake = if is_agreeing {
                 &mut comparison.agreeing_stake
             } else {

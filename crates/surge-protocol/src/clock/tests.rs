@@ -3,15 +3,13 @@ use surge_consensus::{ChainRule, testing::TestNetwork};
 use super::*;
 use crate::{TICK_INTERVAL, testing::create_effects};
 
-const OWN_WEIGHT: OwnWeight = OwnWeight {
-    stake: 30,
-    total_stake: 100,
-};
+const OWN_STAKE: Coin = 30;
 const HOUR_MS: i64 = 3_600_000;
 
 /// A clock whose monotonic time is true time plus the offset that its wall clock had at the start.
 struct Fixture {
     clock: Clock,
+    own_stake: Option<Coin>,
     effects: Effects,
     true_time: Timestamp,
     start_offset_ms: i64,
@@ -39,6 +37,7 @@ impl Fixture {
             .map(|&(stake, is_sampled, offset_ms)| (PeerWeight { stake, is_sampled }, offset_ms));
         Self {
             clock,
+            own_stake: Some(OWN_STAKE),
             effects,
             true_time,
             start_offset_ms,
@@ -71,7 +70,7 @@ impl Fixture {
                 }
             }
             self.clock
-                .handle_tick(&mut self.effects, OWN_WEIGHT, |peer| {
+                .handle_tick(&mut self.effects, self.own_stake, |peer| {
                     self.peers[peer.0 as usize].0
                 });
         }
@@ -200,24 +199,31 @@ fn end_of_an_accepted_forward_step_is_accepted_at_once() {
 }
 
 #[test]
-fn minority_pool_with_more_stake_than_all_its_peers_yields_to_the_sampled_ones() {
-    for (is_sampled, expected) in [(true, Some(Problem::ClockDisagreement)), (false, None)] {
-        let mut fixture = Fixture::new(HOUR_MS, &[(2, is_sampled, 0), (2, false, 0)]);
-        fixture.run_for(1, HOUR_MS);
-        assert_eq!(fixture.clock.find_problem(), expected);
-    }
-}
-
-#[test]
 fn relays_outvote_the_wrong_clock_of_their_producer() {
     // Relays share the stake of their producer.
-    let mut fixture = Fixture::new(24 * HOUR_MS, &[(OWN_WEIGHT.stake / 2, true, 0); 2]);
+    let mut fixture = Fixture::new(24 * HOUR_MS, &[(OWN_STAKE / 2, true, 0); 2]);
+    fixture.own_stake = None;
     fixture.run_for(20, 24 * HOUR_MS);
     assert_eq!(
         fixture.clock.find_problem(),
         Some(Problem::ClockDisagreement),
         "the producer ignores the clocks of its relays"
     );
+}
+
+#[test]
+fn one_sampled_peer_does_not_outvote_a_majority() {
+    let mut fixture = Fixture::new(0, &[(40, true, 5_000), (30, false, 0)]);
+    fixture.run_for(20, 0);
+    assert_eq!(fixture.clock.find_problem(), None);
+}
+
+#[test]
+fn a_relay_of_several_pools_has_one_vote() {
+    let mut fixture = Fixture::new(0, &[(20, false, 5_000), (10, false, 0)]);
+    fixture.own_stake = None;
+    fixture.run_for(20, 0);
+    assert_eq!(fixture.clock.find_problem(), None);
 }
 
 /// Expected failures: each test asserts the correct behaviour for a known issue of the README.
@@ -232,6 +238,28 @@ mod known_issues {
             fixture.run_for(10, HOUR_MS),
             0,
             "an unsampled peer with 1% of the stake confirmed the step"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "right: Some(ClockDisagreement)")]
+    fn minority_pool_with_more_stake_than_all_its_peers_yields_to_the_sampled_ones() {
+        for (is_sampled, expected) in [(true, Some(Problem::ClockDisagreement)), (false, None)] {
+            let mut fixture = Fixture::new(HOUR_MS, &[(2, is_sampled, 0), (2, false, 0)]);
+            fixture.run_for(1, HOUR_MS);
+            assert_eq!(fixture.clock.find_problem(), expected);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the producer signs with a wrong clock")]
+    fn producer_that_shares_a_wrong_clock_with_one_of_two_relays_does_not_sign() {
+        let mut fixture = Fixture::new(24 * HOUR_MS, &[(15, false, 24 * HOUR_MS), (15, false, 0)]);
+        fixture.own_stake = None;
+        fixture.run_for(20, 24 * HOUR_MS);
+        assert!(
+            fixture.clock.find_problem().is_some(),
+            "the producer signs with a wrong clock"
         );
     }
 }

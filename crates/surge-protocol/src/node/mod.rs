@@ -13,7 +13,7 @@ use crate::{
     Notification, Output, PeerId, Problem, ProtocolLimits, RecoveredState, SUSPENSION_THRESHOLD,
     StateMachine, SubmissionId, SubmitError,
     chain::{Chain, ChainMessage, RequiredBlock},
-    clock::{Clock, OwnWeight},
+    clock::Clock,
     diffusion::{Demand, Diffusion},
     endorsement::{Endorsement, EndorsementMessage},
     finality::{Finality, SigningRecord},
@@ -181,14 +181,10 @@ impl Node {
             &self.chain.view().tip().praos.context().stake,
         );
         let own_pool = (self.pool_keys.as_ref()).and_then(|keys| stake.get_pool(&keys.pool_id));
-        let own_weight = OwnWeight {
-            stake: own_pool
-                .filter(|_| self.settings.relay_addresses.is_empty())
-                .map_or(0, |pool| pool.stake),
-            total_stake: stake.total_stake(),
-        };
+        let own_stake = (self.settings.relay_addresses.is_empty())
+            .then(|| own_pool.map_or(0, |pool| pool.stake));
         self.clock
-            .handle_tick(effects, own_weight, |peer| self.peers.get_weight(peer));
+            .handle_tick(effects, own_stake, |peer| self.peers.get_weight(peer));
         self.peers.handle_tick(effects);
         self.chain.handle_tick(effects);
         self.update_sync();

@@ -64,3 +64,27 @@ fn the_lowest_budget_rate_leaves_ranking_blocks_usable() {
         "payments were not released within a minute"
     );
 }
+
+#[test]
+fn transactions_that_fit_no_body_do_not_hide_a_cheaper_payment() {
+    const COSTLY_COUNT: usize = 300;
+    let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {
+        let execution = genesis.parameters.ledger.execution.as_mut().unwrap();
+        execution.max_transaction_work = 100_000_000;
+        execution.max_step_units = 40_000_000_000;
+    });
+    let script = CostlyScript::create_succeeding(ExUnits {
+        memory: 2_000_000,
+        steps: 30_000_000_000,
+    });
+    let mut node = TestNode::new(&network);
+    let payment = create_payments(&network, COSTLY_COUNT..COSTLY_COUNT + 1);
+    let costly = Vec::from_iter((0..COSTLY_COUNT).map(|index| {
+        let builder = script.add_to(network.begin_payment(index), network.funds[index].0);
+        network.sign_transaction(builder.set_fee_percent(2_000))
+    }));
+    node.receive_transactions(&costly);
+    node.receive_transactions(&payment);
+    node.advance_seconds(60);
+    assert_eq!(node.select_body(40_000), collect_ids(&payment));
+}

@@ -39,7 +39,9 @@ impl MempoolSnapshot {
     ) -> Vec<Arc<VerifiedTransaction>> {
         let candidates = self.collect_unselected(pending);
         let mut batch = begin_batch(config, context, ledger, slot, Lane::Ranking);
-        batch.set_work_limit(context.parameters.get_work_limits().max_body_ns);
+        let max_body_work = context.parameters.get_work_limits().max_body_ns;
+        batch.set_work_limit(max_body_work);
+        batch.limit_transaction_work(max_body_work);
         let selector = Selector::new(self, &candidates, batch);
         let mut builder = BodyBuilder::new(selector, context, pending, max_bytes);
         if self.is_lane_needed(pending) && !self.is_lane_stalled {
