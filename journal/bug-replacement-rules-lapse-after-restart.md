@@ -11,3 +11,7 @@
 **Cost.** A payment that was still queued at a restart can no longer be replaced, because its record does not tell. A node is ready only after the load, whose job now has the priority of an answer.
 
 **Tests.** `node_is_not_ready_until_it_has_loaded_its_admissions`, `a_bundled_payment_cannot_be_replaced_after_a_restart` and `a_cheaper_rival_is_refused_until_an_admission_is_loaded_and_revalidated` fail without the fix.
+
+**A chain of certificates.** A further tester, a model, restarted a node with hundreds of chained delegations, whose revalidation exceeds the work
+budget. Only the first deferred one held its inputs, and cheaper rivals displaced its descendants. A deferral now extends to them
+(`descendants_that_await_revalidation_hold_their_inputs`). The node is ready only once they have a verdict.

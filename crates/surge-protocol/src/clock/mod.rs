@@ -179,7 +179,7 @@ impl Clock {
             }
         }
         if std::mem::take(&mut self.have_reports_changed) {
-            self.leading_offset_us = self.find_leading_offset_us(&get_weight);
+            self.leading_offset_us = self.find_leading_offset_us(get_weight);
         }
         let comparison = self.compare_clocks(effects, get_weight);
         // Stake alone does not suffice, because a large pool can connect to every node.

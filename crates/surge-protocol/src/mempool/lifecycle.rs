@@ -212,6 +212,11 @@ impl Mempool {
                     if is_pending && stage.is_suspended() {
                         let inputs = transaction.inputs().iter();
                         (self.validator.deferred_spenders).extend(inputs.map(|input| (*input, id)));
+                        // They are suspended only for lack of this verdict, so they hold their inputs too.
+                        let children = self.local.iter_children(id);
+                        queue.extend(
+                            children.filter(|id| !self.validator.deferred_ids.contains(id)),
+                        );
                     }
                 }
                 Validity::Valid if stage.is_active() => {}

@@ -199,3 +199,53 @@ fn a_stale_read_of_an_evicted_expiry_does_not_delete_the_bytes_of_its_new_admiss
     node.process_outputs();
     assert_eq!(node.get_expiry(&replaced), None);
 }
+
+/// Returns a node that has just loaded a chain whose revalidation exceeds its work budget.
+fn restart_with_pending_delegations() -> (TestNode, Vec<Transaction>) {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let mut parent = network.sign_transaction(add_registration(network.begin_payment(0), &network));
+    node.add_body(&[&parent]);
+    node.confirm_tip();
+    let delegation_count = 200;
+    let mut delegations = Vec::new();
+    for _ in 0..delegation_count {
+        let action = StakeAction::Delegate {
+            credential: network.wallet_address.payment_credential(),
+            pool_id: network.pools[0].genesis_pool.id,
+        };
+        let (reference, output) = &network.funds[delegations.len() + 1];
+        let builder = begin_child(&[&parent]).add_input(*reference, output);
+        parent = network.sign_transaction(builder.add_stake_action(action));
+        // Admission is retried for up to 5 s while its work budget refills.
+        let is_admitted = (0..50).any(|_| {
+            node.submit_transaction(&parent)
+                .inspect_err(|_| node.advance_step())
+                .is_ok()
+        });
+        assert!(is_admitted);
+        delegations.push(parent.clone());
+    }
+    node.advance_step();
+    assert_eq!(node.list_pending().len(), delegation_count);
+
+    node.restart_mempool();
+    node.set_problems([]);
+    let is_loaded = (0..3_000).any(|_| {
+        node.advance_step();
+        !node.mempool.is_loading_admissions()
+    });
+    assert!(is_loaded);
+    node.advance_step();
+    (node, delegations)
+}
+
+#[test]
+fn descendants_that_await_revalidation_hold_their_inputs() {
+    let (mut node, delegations) = restart_with_pending_delegations();
+    assert_eq!(node.list_pending().len(), delegations.len());
+    for fund_index in [delegations.len(), delegations.len() / 2] {
+        let rival = create_payments(&node.network, fund_index..fund_index + 1);
+        assert!(node.submit_transaction(&rival[0]).is_err());
+    }
+}

@@ -1,7 +1,5 @@
 //! Answers and statuses for which the mempool lacks the information.
 
-use surge_ledger::StakeAction;
-
 use crate::{dependencies::add_registration, node::*};
 
 #[test]
@@ -86,47 +84,6 @@ fn an_unreadable_admission_holds_its_inputs_against_a_cheaper_rival() {
     assert!(
         node.submit_transaction(&rival).is_err(),
         "the cheaper rival was admitted"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the pending view omits admitted delegations")]
-fn a_restarted_node_lists_a_whole_chain_of_pending_delegations() {
-    let network = create_network();
-    let mut node = TestNode::new(&network);
-    let mut parent = network.sign_transaction(add_registration(network.begin_payment(0), &network));
-    node.add_body(&[&parent]);
-    node.confirm_tip();
-    let delegation_count = 200;
-    for _ in 0..delegation_count {
-        let action = StakeAction::Delegate {
-            credential: network.wallet_address.payment_credential(),
-            pool_id: network.pools[0].genesis_pool.id,
-        };
-        parent = network.sign_transaction(begin_child(&[&parent]).add_stake_action(action));
-        // Admission is retried for up to 5 s while its work budget refills.
-        let is_admitted = (0..50).any(|_| {
-            node.submit_transaction(&parent)
-                .inspect_err(|_| node.advance_step())
-                .is_ok()
-        });
-        assert!(is_admitted);
-    }
-    node.advance_step();
-    assert_eq!(node.list_pending().len(), delegation_count);
-
-    node.restart_mempool();
-    node.set_problems([]);
-    let is_loaded = (0..3_000).any(|_| {
-        node.advance_step();
-        !node.mempool.is_loading_admissions()
-    });
-    assert!(is_loaded);
-    node.advance_step();
-    assert_eq!(
-        node.list_pending().len(),
-        delegation_count,
-        "the pending view omits admitted delegations"
     );
 }
 
