@@ -20,6 +20,8 @@ const TYPICAL_SELECTION_WORK: Work = 40_000;
 pub struct MempoolLimits {
     /// Size of the tracked transactions, outside blocks and EBs, from which all are refused.
     pub max_tracked_bytes: u64,
+    /// Memory of the index of evicted expiries, beyond which it omits those without stored bytes.
+    pub max_expiry_index_bytes: u64,
     /// Memory of the selectable bundles from which all further ones are ignored.
     pub max_pool_bytes: u64,
     /// Highest rate at which the node releases bundles.
@@ -83,6 +85,7 @@ impl MempoolLimits {
         };
         Self {
             max_tracked_bytes: base.memory_budget_bytes / 1_000 * 32,
+            max_expiry_index_bytes: base.memory_budget_bytes / 16,
             max_pool_bytes: base.memory_budget_bytes / 8,
             release_bytes_per_s,
             min_capacity_bytes_per_s: (2 * body_bytes_per_s).min(release_bytes_per_s / 4).max(1),

@@ -39,8 +39,8 @@ impl AnswerQueue {
             && effects.now <= change_time + effects.get_write_delay()
     }
 
-    /// Writes the statuses that have changed, atomically.
-    pub fn write_statuses(&mut self, effects: &mut Effects) {
+    /// Writes the statuses that have changed, atomically. Returns the newest write of a status.
+    pub fn write_statuses(&mut self, effects: &mut Effects) -> WriteTicket {
         if !self.unwritten.is_empty() {
             let records = mem::take(&mut self.unwritten);
             // A sync per tick would take a fifth of a slow CPU, so its clients wait for the periodic one.
@@ -49,6 +49,7 @@ impl AnswerQueue {
                 true => effects.write(records),
             };
         }
+        self.status_ticket
     }
 
     /// Queues `answer` behind every earlier status, and returns whether it is due.

@@ -1,12 +1,12 @@
 //! Reports transactions as expired, and determines when an expiry is final.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
 use surge_consensus::{AppliedBlock, ChainConfig, Timestamp};
-use surge_ledger::{OutputReference, ProtocolVersion, TransactionId, VerifiedTransaction};
+use surge_ledger::{OutputReference, ProtocolVersion, Slot, TransactionId, VerifiedTransaction};
 
 use super::{
     JobOutput, MAX_BATCH_COUNT, Mempool, MempoolJobResult,
@@ -19,6 +19,9 @@ use crate::{
     Admission, AdmissionStatus, Effects, Expiry, Job, JobPriority, ReadResult, Record, Store, cost,
 };
 
+/// Number of unwritten statuses from which evicted descendants become final only in a later event.
+const MAX_UNWRITTEN_COUNT: usize = 16 * MAX_BATCH_COUNT;
+
 /// The expiries that are not final yet.
 #[derive(Debug, Default)]
 pub(super) struct UndecidedExpiries {
@@ -27,7 +30,23 @@ pub(super) struct UndecidedExpiries {
     pub is_checking: bool,
     /// Those that are valid again, and wait for [`Mempool::revive_expiries`].
     pub revivable_ids: IndexSet<TransactionId, RandomState>,
+    /// Those whose revival waits for the reading of evicted rivals.
+    pub postponed_ids: IndexSet<TransactionId, RandomState>,
     pub evicted: EvictedExpiries,
+}
+
+/// `reason` describes `root`, which is transaction `id` or an ancestor.
+fn create_expiry_status(
+    id: TransactionId,
+    root: TransactionId,
+    reason: &str,
+    is_final: bool,
+) -> AdmissionStatus {
+    let reason = match root == id {
+        true => reason.to_owned(),
+        false => format!("its ancestor {root} has expired: {reason}"),
+    };
+    AdmissionStatus::Expired(Expiry { reason, is_final })
 }
 
 impl Entry {
@@ -56,11 +75,7 @@ impl Entry {
         reason: &str,
         is_final: bool,
     ) -> Option<Record> {
-        let reason = match root == self.transaction.id() {
-            true => reason.to_owned(),
-            false => format!("its ancestor {root} has expired: {reason}"),
-        };
-        let status = AdmissionStatus::Expired(Expiry { reason, is_final });
+        let status = create_expiry_status(self.transaction.id(), root, reason, is_final);
         self.is_recorded.then(|| self.create_record(status))
     }
 }
@@ -86,6 +101,21 @@ impl FinalityCheck {
         self.config.get_slot_start(self.confirmed.slot)
     }
 
+    pub fn is_ttl_final(&self, ttl: Slot) -> bool {
+        // An EB that was announced under version 1 may be committed after its transactions' TTLs.
+        let contexts = self
+            .confirmed
+            .anchors()
+            .iter()
+            .map(|anchor| &anchor.context);
+        let has_v1_anchor = contexts
+            .chain([self.confirmed.praos.context()])
+            .any(|context| context.parameters.protocol_version == ProtocolVersion::V1);
+        let commit_window_slots =
+            self.config.count_slots(self.config.lane.max_commit_age_ms) * u64::from(has_v1_anchor);
+        ttl.saturating_add(commit_window_slots) <= self.confirmed.slot
+    }
+
     pub fn iter_outcomes<'a>(
         &self,
         store: &dyn Store,
@@ -100,31 +130,35 @@ impl FinalityCheck {
         store: &dyn Store,
         transaction: &VerifiedTransaction,
     ) -> ReadResult<Option<FinalOutcome>> {
+        self.decide_outcome(
+            store,
+            transaction.id(),
+            transaction.ttl(),
+            transaction.iter_dependencies(),
+        )
+    }
+
+    /// Does what [`Self::find_outcome`] does, without the bytes of transaction `id`.
+    pub fn decide_outcome<'a>(
+        &self,
+        store: &dyn Store,
+        id: TransactionId,
+        ttl: Option<Slot>,
+        mut dependencies: impl Iterator<Item = &'a OutputReference>,
+    ) -> ReadResult<Option<FinalOutcome>> {
         // Read first, because the index may be completed between the two reads.
         let has_complete_index = store.has_complete_index()?;
-        if store.get_transaction_location(&transaction.id())?.is_some() {
+        if store.get_transaction_location(&id)?.is_some() {
             return Ok(Some(FinalOutcome::Confirmed));
         }
         if !has_complete_index {
             return Ok(None);
         }
-        // An EB that was announced under version 1 may be committed after its transactions' TTLs.
-        let contexts = self
-            .confirmed
-            .anchors()
-            .iter()
-            .map(|anchor| &anchor.context);
-        let has_v1_anchor = contexts
-            .chain([self.confirmed.praos.context()])
-            .any(|context| context.parameters.protocol_version == ProtocolVersion::V1);
-        let commit_window_slots =
-            self.config.count_slots(self.config.lane.max_commit_age_ms) * u64::from(has_v1_anchor);
-        let reason = match transaction.ttl() {
-            Some(ttl) if ttl.saturating_add(commit_window_slots) <= self.confirmed.slot => {
+        let reason = match ttl {
+            Some(ttl) if self.is_ttl_final(ttl) => {
                 Some(format!("its validity interval ended at slot {ttl}"))
             }
-            _ => transaction
-                .iter_dependencies()
+            _ => dependencies
                 .find_map(|input| self.explain_lost_input(store, input).transpose())
                 .transpose()?,
         };
@@ -201,16 +235,34 @@ impl Mempool {
     /// Stops tracking `root`. If it has expired, so have its descendants.
     fn apply_outcome(&mut self, root: TransactionId, outcome: FinalOutcome) {
         let FinalOutcome::Expired(reason) = outcome else {
+            self.expiries.evicted.index.remove_summary(&root);
             return drop(self.local.remove_entry(&root));
         };
-        for id in self
-            .local
-            .collect_descendants([root], |stage| !stage.is_selected())
-        {
-            let entry = self.local.remove_entry(&id);
-            self.answers
-                .unwritten
-                .extend(entry.and_then(|entry| entry.create_expiry_record(root, &reason, true)));
+        let (index, mut queue) = (&mut self.expiries.evicted.index, VecDeque::from([root]));
+        while let Some(id) = queue.pop_front() {
+            let (entry, summary) = (self.local.remove_entry(&id), index.remove_summary(&id));
+            if id != root && entry.is_none() && summary.is_none() {
+                continue;
+            }
+            let admitted_slot = (entry.filter(|entry| entry.is_recorded))
+                .map(|entry| entry.admitted_slot)
+                .or(summary.map(|summary| summary.admitted_slot));
+            if let Some(admitted_slot) = admitted_slot {
+                self.answers.unwritten.push(Record::Admission(Admission {
+                    id,
+                    admitted_slot,
+                    status: create_expiry_status(id, root, &reason, true),
+                    bytes: Bytes::new(),
+                }));
+            }
+            let is_unselected = |id: &_| !self.local.get_stage(id).is_some_and(Stage::is_selected);
+            queue.extend(self.local.iter_children(id).filter(is_unselected));
+            for child in Vec::from_iter(index.iter_children(id)) {
+                match self.answers.unwritten.len() < MAX_UNWRITTEN_COUNT {
+                    true => queue.push_back(child),
+                    false => index.mark_due(child),
+                }
+            }
         }
     }
 

@@ -11,14 +11,10 @@
 //! One function, [`Mempool::revalidate_transactions`], derives the stage from the chain, the live
 //! branch and the stages of the parents. Events only choose the transactions to which it is applied.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use surge_consensus::Timestamp;
-use surge_ledger::{Coin, ProtocolVersion, TransactionError, TransactionId, VerifiedTransaction};
+use surge_ledger::{ProtocolVersion, TransactionError, TransactionId, VerifiedTransaction};
 
 use super::{
     MAX_BATCH_COUNT, Mempool,
@@ -68,9 +64,11 @@ impl Mempool {
             .insert_entry(transaction, slot, rank, stage, deadline);
         self.local.set_verification(&id, Verification::Passed);
         self.record_pending(&id);
+        self.mark_evicted_descendants(id);
     }
 
     pub(super) fn record_pending(&mut self, id: &TransactionId) {
+        self.expiries.evicted.index.remove_summary(id);
         let entry = self.local.set_recorded(id, true);
         self.answers
             .unwritten
@@ -157,38 +155,18 @@ impl Mempool {
 
     /// Derives the stage of each of `ids` again, and of the children of those that change.
     pub(super) fn revalidate_transactions(&mut self, effects: &Effects, ids: Vec<TransactionId>) {
-        self.derive_stages(effects, ids, false);
+        self.derive_stages(effects, ids, None);
     }
 
-    /// Returns whether the replacement of an expired transaction may be only on disk, or lack a verdict.
-    fn may_lack_replacement(&self) -> bool {
-        !self.stored.is_complete() || !self.validator.deferred_ids.is_empty()
-    }
-
-    /// Makes the valid expiries pending again. They compete by fee with all their expired rivals.
-    pub(super) fn revive_expiries(&mut self, effects: &Effects) {
-        if self.expiries.revivable_ids.is_empty() || self.may_lack_replacement() {
-            return;
-        }
-        let entries =
-            (self.expiries.revivable_ids.drain(..)).filter_map(|id| self.local.get_entry(&id));
-        let inputs =
-            foldhash::HashSet::from_iter(entries.flat_map(|entry| entry.transaction.inputs()));
-        let ids = self.local.collect_ids(|entry| {
-            entry.stage.is_expired()
-                && entry
-                    .transaction
-                    .inputs()
-                    .iter()
-                    .any(|input| inputs.contains(input))
-        });
-        self.derive_stages(effects, ids, true);
-    }
-
-    fn derive_stages(&mut self, effects: &Effects, ids: Vec<TransactionId>, may_revive: bool) {
-        let now = effects.now;
-        let (mut queue, mut expired) = (VecDeque::from(ids), BTreeSet::new());
-        while let Some(id) = self.pop_next_id(&mut queue, &mut expired) {
+    /// Of the expired transactions, only `revived_id` may become pending.
+    pub(super) fn derive_stages(
+        &mut self,
+        effects: &Effects,
+        ids: Vec<TransactionId>,
+        revived_id: Option<TransactionId>,
+    ) {
+        let (now, mut queue) = (effects.now, VecDeque::from(ids));
+        while let Some(id) = queue.pop_front() {
             let Some(entry) = self
                 .local
                 .get_entry(&id)
@@ -220,9 +198,7 @@ impl Mempool {
                     }
                 }
                 Validity::Valid if stage.is_active() => {}
-                Validity::Valid
-                    if stage.is_expired() && (!may_revive || self.may_lack_replacement()) =>
-                {
+                Validity::Valid if stage.is_expired() && revived_id != Some(id) => {
                     self.expiries.revivable_ids.insert(id);
                 }
                 Validity::Valid => {
@@ -230,6 +206,7 @@ impl Mempool {
                     if !is_pending {
                         self.record_pending(&id);
                     }
+                    self.mark_evicted_descendants(id);
                     queue.extend(self.local.iter_children(id));
                 }
                 Validity::Invalid(_) if self.adopt_bundled_copy(effects, id) => {
@@ -247,24 +224,6 @@ impl Mempool {
                 }
             }
         }
-    }
-
-    /// Returns the next id of `queue`. Expired transactions wait in `expired` and come last, by descending
-    /// fee, so that a replaced one does not take its input back from its replacement.
-    fn pop_next_id(
-        &self,
-        queue: &mut VecDeque<TransactionId>,
-        expired: &mut BTreeSet<(Coin, TransactionId)>,
-    ) -> Option<TransactionId> {
-        while let Some(id) = queue.pop_front() {
-            match self.local.get_entry(&id) {
-                Some(entry) if entry.stage.is_expired() => {
-                    expired.insert((entry.transaction.fee(), id))
-                }
-                _ => return Some(id),
-            };
-        }
-        expired.pop_last().map(|(_, id)| id)
     }
 
     /// Adds to `queue` the ancestors that it begins to track.

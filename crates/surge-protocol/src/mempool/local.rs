@@ -3,6 +3,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    ops::Bound,
     sync::Arc,
 };
 
@@ -10,7 +11,8 @@ use foldhash::{HashMap, fast::RandomState};
 use indexmap::{IndexMap, IndexSet};
 use surge_consensus::Timestamp;
 use surge_ledger::{
-    Credential, Output, OutputReference, Slot, StakeAction, TransactionId, VerifiedTransaction,
+    Coin, Credential, Output, OutputReference, Slot, StakeAction, TransactionId,
+    VerifiedTransaction,
 };
 
 use super::{
@@ -147,6 +149,12 @@ impl Entry {
         }
     }
 
+    fn iter_expired_spends(&self) -> impl Iterator<Item = (OutputReference, Coin, TransactionId)> {
+        (self.transaction.inputs().iter())
+            .filter(|_| self.stage.is_expired())
+            .map(|input| (*input, self.transaction.fee(), self.transaction.id()))
+    }
+
     fn to_change(&self) -> TrackedChange {
         let tracked = self.get_visibility().map(|visibility| Tracked {
             transaction: self.transaction.clone(),
@@ -215,6 +223,8 @@ struct StageIndex {
     spenders: HashMap<OutputReference, TransactionId>,
     /// The active transactions that read each output.
     readers: ReaderIndex,
+    /// Each input of an expired transaction, with the fee and the id of that transaction.
+    expired_spenders: BTreeSet<(OutputReference, Coin, TransactionId)>,
     queue_by_fee: BTreeMap<(Reverse<FeeLevel>, u64), TransactionId>,
     queue_by_age: BTreeMap<u64, TransactionId>,
     deadlines: BTreeMap<(Timestamp, u64), TransactionId>,
@@ -225,6 +235,7 @@ impl StageIndex {
     fn insert_entry(&mut self, entry: &Entry) {
         let (id, rank) = (entry.transaction.id(), entry.rank);
         self.sizes.update_counters(entry, u64::saturating_add);
+        self.expired_spenders.extend(entry.iter_expired_spends());
         if let Some(deadline) = entry.deadline {
             self.deadlines.insert((deadline, entry.sequence), id);
         }
@@ -242,6 +253,9 @@ impl StageIndex {
 
     fn remove_entry(&mut self, entry: &Entry) {
         self.sizes.update_counters(entry, u64::saturating_sub);
+        for spend in entry.iter_expired_spends() {
+            self.expired_spenders.remove(&spend);
+        }
         if let Some(deadline) = entry.deadline {
             self.deadlines.remove(&(deadline, entry.sequence));
         }
@@ -352,6 +366,18 @@ impl LocalTransactions {
         let inputs = transaction.inputs().iter();
         let spenders = inputs.filter_map(|input| self.get_spender(input));
         spenders.filter(|id| *id != transaction.id())
+    }
+
+    /// Returns the expired spender of `input` that follows transaction `id`, with `fee`, in the order of fees.
+    pub fn find_next_expired_rival(
+        &self,
+        input: OutputReference,
+        fee: Coin,
+        id: TransactionId,
+    ) -> Option<TransactionId> {
+        let range = (Bound::Excluded((input, fee, id)), Bound::Unbounded);
+        let (spent, _, rival_id) = self.index.expired_spenders.range(range).next()?;
+        (*spent == input).then_some(*rival_id)
     }
 
     /// Iterates over the tracked transactions whose outputs `transaction` spends or reads, and that

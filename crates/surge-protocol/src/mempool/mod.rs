@@ -25,6 +25,7 @@ mod claims;
 mod congestion;
 mod copies;
 mod evicted;
+mod evicted_index;
 mod expiry;
 mod fee_floor;
 mod fees;
@@ -42,6 +43,7 @@ mod recovery;
 mod release;
 mod replacement;
 mod reservation;
+mod revival;
 mod scripts;
 mod selection;
 mod speculation;
@@ -441,6 +443,7 @@ impl Mempool {
             );
         }
         self.stored.apply_change(&change);
+        self.mark_affected_expiries(&change);
         self.follow_change(effects, &change);
         for batch in iter_block_batches(&change.confirmed) {
             self.finalize_batch(batch);

@@ -10,18 +10,22 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexSet;
 use surge_consensus::Timestamp;
-use surge_ledger::{TransactionId, VerifiedTransaction, verify_transactions};
+use surge_ledger::{
+    OutputReference, TransactionId, VerifiedTransaction, restore_transaction, verify_transactions,
+};
 
 use super::{
     JobOutput, Mempool, MempoolJobResult,
     batches::{BatchId, Change, Views, iter_block_batches},
     evicted::ExpiryLimits,
+    evicted_index::ExpirySummary,
     expiry::{FinalOutcome, FinalityCheck, Outcomes},
     lifecycle::RECHECK_INTERVAL,
-    local::Stage,
+    local::{Entry, Stage},
 };
 use crate::{Admission, AdmissionStatus, Effects, HistoryGap, Job, JobPriority, Store, cost};
 
@@ -46,6 +50,12 @@ pub(super) struct StoredAdmissions {
     has_load_failed: bool,
     /// Those that a load has skipped. They are read again until that succeeds.
     pub unreadable_ids: IndexSet<TransactionId, RandomState>,
+    /// The inputs of those among them that are pending.
+    pub unreadable_spenders: Arc<HashMap<OutputReference, TransactionId>>,
+    /// The inputs of pending ones that have not been read yet.
+    spends: Vec<(OutputReference, TransactionId)>,
+    /// The bytes of further such ones, which are decoded only if their read fails.
+    encodings: Vec<(TransactionId, Bytes)>,
     is_rereading: bool,
     /// Those that are loaded, but await their first verdict.
     pub unverified_ids: Vec<TransactionId>,
@@ -58,10 +68,36 @@ impl StoredAdmissions {
             self.included_indexes.remove(&batch.id);
         }
         for batch in change.iter_removed() {
-            let indexes = self.included_indexes.remove(&batch.id).unwrap_or_default();
+            let Some(indexes) = self.included_indexes.remove(&batch.id) else {
+                continue;
+            };
             let ids = batch.diff.transaction_ids();
             self.recovered_ids
                 .extend(indexes.iter().map(|index| ids[*index as usize]));
+            let spends = (batch.diff.iter_spenders())
+                .filter(|(_, index)| indexes.contains(&(*index as u32)));
+            self.spends
+                .extend(spends.map(|(input, index)| (*input, ids[index])));
+        }
+    }
+
+    fn update_unreadable_spenders(&mut self) {
+        let is_unreadable = |id: &TransactionId| self.unreadable_ids.contains(id);
+        for (id, bytes) in self.encodings.extract_if(.., |(id, _)| is_unreadable(id)) {
+            if let Ok(transaction) = restore_transaction(&bytes) {
+                self.spends
+                    .extend(transaction.inputs().iter().map(|input| (*input, id)));
+            }
+        }
+        let spends = Vec::from_iter(
+            self.spends
+                .iter()
+                .copied()
+                .filter(|(_, id)| is_unreadable(id)),
+        );
+        self.unreadable_spenders = Arc::new(spends.iter().copied().collect());
+        if !self.is_loading() {
+            (self.spends, self.encodings) = (spends, Vec::new());
         }
     }
 
@@ -155,17 +191,22 @@ impl Mempool {
     /// Marks the `admissions` of the previous run for loading, except the expiries beyond their share of memory.
     pub(super) fn register_stored(&mut self, effects: &Effects, mut admissions: Vec<Admission>) {
         admissions.sort_by_key(|admission| admission.admitted_slot);
-        let (limits, mut expired_bytes) = (ExpiryLimits::new(effects), 0);
-        for Admission {
-            id, status, bytes, ..
-        } in admissions
-        {
-            let is_expired = status != AdmissionStatus::Pending;
-            expired_bytes += bytes.len() as u64 * u64::from(is_expired);
+        let (limits, mut expired_bytes) = (
+            ExpiryLimits::new(effects.limits.mempool.max_tracked_bytes),
+            0,
+        );
+        for admission in admissions {
+            let is_expired = admission.status != AdmissionStatus::Pending;
+            expired_bytes += admission.bytes.len() as u64 * u64::from(is_expired);
             if is_expired && expired_bytes > limits.memory_bytes {
-                (self.expiries.evicted).push_expiry(id, bytes.len(), effects.now);
+                let index = &mut self.expiries.evicted.index;
+                index.insert_summary(ExpirySummary::from_admission(&admission, effects.now));
+                index.mark_due(admission.id);
             } else {
-                self.stored.recovered_ids.insert(id);
+                self.stored.recovered_ids.insert(admission.id);
+            }
+            if !is_expired {
+                self.stored.encodings.push((admission.id, admission.bytes));
             }
         }
     }
@@ -189,7 +230,9 @@ impl Mempool {
     pub fn open_history_gap(&mut self) {
         self.stored.has_gap = true;
         for id in self.local.collect_ids(|_| true) {
-            self.local.remove_entry(&id);
+            let entry = self.local.remove_entry(&id).filter(Entry::is_pending);
+            (self.stored.encodings)
+                .extend(entry.map(|entry| (id, entry.transaction.bytes().clone())));
             self.stored.recovered_ids.insert(id);
         }
     }
@@ -216,6 +259,7 @@ impl Mempool {
         // A skipped block may have spent an input of those that were loaded meanwhile.
         let suspended_ids = self.local.collect_ids(|entry| entry.stage.is_suspended());
         self.expiries.unchecked_ids.extend(suspended_ids);
+        self.expiries.evicted.index.mark_all_due();
         self.load_admissions(effects);
     }
 
@@ -357,6 +401,7 @@ impl Mempool {
         let (now, deadline) = (effects.now, effects.now + RECHECK_INTERVAL);
         (self.stored.unreadable_ids).retain(|id| !loaded.read_ids.contains(id));
         self.stored.unreadable_ids.extend(loaded.unread_ids);
+        self.stored.update_unreadable_spenders();
         (self.stored.retry_time).get_or_insert(now + super::MAINTENANCE_INTERVAL);
         self.stored.has_gap |= loaded.had_gap;
         self.stored.deferred_ids.extend(loaded.deferred_ids);

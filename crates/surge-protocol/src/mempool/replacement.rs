@@ -35,6 +35,13 @@ impl Mempool {
         if self.validator.has_deferred_spender(transaction) {
             return Err(OVERLOADED);
         }
+        // Without its record, the node cannot tell whether that rival is still valid.
+        if (transaction.inputs().iter())
+            .filter_map(|input| self.stored.unreadable_spenders.get(input))
+            .any(|id| *id != transaction.id())
+        {
+            return Err(crate::ReadError.into());
+        }
         let rival_ids = IndexSet::from_iter(self.local.iter_conflicts(transaction));
         let Some(&rival_id) = rival_ids.first() else {
             return Ok(Resolution::Replace(0));

@@ -9,6 +9,7 @@ use surge_ledger::{TransactionId, VerifiedTransaction};
 
 use super::{
     Mempool, SELECTION_TIMEOUT,
+    evicted::ExpiryLimits,
     lane::MAX_WAIT,
     local::{Rank, Stage},
     validation::Ancestors,
@@ -41,6 +42,7 @@ impl Mempool {
 
     /// Returns whether admitting `transaction` risks more memory on transactions that pay no fee
     /// than the node permits: an eighth of the total for pending speculative ones, and 7/16 for expired ones.
+    /// Unless it is speculative, expired ones count only beyond their share, when none can be evicted.
     pub(super) fn exceeds_unpaid_limit(
         &self,
         now: Timestamp,
@@ -50,9 +52,12 @@ impl Mempool {
     ) -> bool {
         let max_bytes = self.flow.limits().max_tracked_bytes;
         let is_speculative = rank.speculative_root.is_some();
-        let may_expire = is_speculative || is_replacement || self.has_short_ttl(now, transaction);
-        is_speculative && self.local.sizes().speculative_bytes >= max_bytes / 8
-            || may_expire && self.local.sizes().expired_bytes >= max_bytes / 16 * 7
+        let may_expire = is_replacement || self.has_short_ttl(now, transaction);
+        let sizes = self.local.sizes();
+        is_speculative
+            && (sizes.speculative_bytes >= max_bytes / 8
+                || sizes.expired_bytes >= max_bytes / 16 * 7)
+            || may_expire && sizes.expired_bytes > ExpiryLimits::new(max_bytes).memory_bytes
     }
 
     /// Returns whether `transaction` may become speculative while it waits for an EB.

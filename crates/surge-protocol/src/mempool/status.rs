@@ -99,6 +99,7 @@ impl ChainView {
 pub(super) struct Publication {
     views: Views,
     is_complete: bool,
+    unreadable_count: usize,
 }
 
 impl Mempool {
@@ -119,8 +120,10 @@ impl Mempool {
         };
         while self.stored.unverified_ids.pop_if(has_verdict).is_some() {}
         let is_complete = !self.is_loading_admissions();
+        let unreadable_count = self.stored.unreadable_ids.len();
         let is_current = self.publication.as_ref().is_some_and(|last| {
             last.is_complete == is_complete
+                && last.unreadable_count == unreadable_count
                 && Arc::ptr_eq(&last.views.chain, &self.views.chain)
                 && Arc::ptr_eq(&last.views.branch, &self.views.branch)
         });
@@ -129,11 +132,13 @@ impl Mempool {
             self.publication = Some(Publication {
                 views: views.clone(),
                 is_complete,
+                unreadable_count,
             });
             effects.notify(Notification::PendingChanged(PendingChange {
                 views,
                 tracked,
                 groups,
+                unreadable_spenders: self.stored.unreadable_spenders.clone(),
                 is_complete,
                 inclusion_latencies,
             }));

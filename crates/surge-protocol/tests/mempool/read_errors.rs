@@ -104,3 +104,40 @@ fn an_unreadable_admission_delays_only_itself_and_its_descendants() {
     node.advance_seconds(2);
     assert_eq!(node.get_sealed_ids()[2..], [unreadable.id(), child.id()]);
 }
+
+#[test]
+fn an_unreadable_admission_holds_its_inputs_against_a_cheaper_rival() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [original, rival] = [200, 100].map(|fee_percent| create_bid(&network, 0, fee_percent));
+    node.submit_transaction(&original).unwrap();
+    node.submit_transaction(&rival).unwrap_err();
+    node.restart_mempool();
+    node.store.unreadable_ids = vec![original.id()];
+    node.set_problems([]);
+    node.advance_seconds(5);
+    assert!(
+        node.submit_transaction(&rival).is_err(),
+        "the cheaper rival was admitted"
+    );
+}
+
+#[test]
+fn the_input_of_an_unreadable_admission_stays_spent_after_a_deep_rollback() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [original, rival] = [200, 100].map(|fee_percent| create_bid(&network, 0, fee_percent));
+    node.submit_transaction(&original).unwrap();
+    node.add_body(&[&original]);
+    (0..3).for_each(|_| node.add_body(&[]));
+    node.store.unreadable_ids = vec![original.id()];
+    node.roll_back_chain();
+    node.advance_seconds(200);
+    let result = node.submit_transaction(&rival);
+    assert!(
+        matches!(result, Err(SubmitError::StoreUnreadable(_))),
+        "{result:?}"
+    );
+    let mut query = node.pending.begin_query(&network.config, node.get_slot());
+    assert_eq!(query.find_spender(&network.funds[0].0), Some(original.id()));
+}

@@ -86,3 +86,46 @@ fn searches_for_the_descendants_of_a_rival_are_charged_to_the_work_budget() {
     assert!((0..100).any(|_| matches!(submit_rival(), Err(SubmitError::Overloaded { .. }))));
     node.submit_transaction(&network.create_payment(1)).unwrap();
 }
+
+#[test]
+fn an_evicted_replacement_is_revived_before_the_payment_that_it_replaced() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [original, replacement, rival] =
+        [100, 200, 300].map(|fee_percent| create_bid(&network, 0, fee_percent));
+    node.submit_transaction(&original).unwrap();
+    node.submit_transaction(&replacement).unwrap();
+    node.add_body(&[&rival]);
+    node.effects.limits.mempool.max_tracked_bytes = 3 * original.size() as u64;
+    node.advance_seconds(1);
+    node.roll_back_chain();
+    node.advance_seconds(6);
+    assert!(
+        node.get_expiry(&original).is_some(),
+        "the replaced payment was revived"
+    );
+    assert_eq!(node.get_expiry(&replacement), None);
+}
+
+#[test]
+fn a_replacement_with_an_expired_parent_is_revived_before_the_payment_that_it_replaced() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let (original, parent) = (create_bid(&network, 0, 120), create_bid(&network, 1, 100));
+    let (reference, output) = &network.funds[0];
+    let [replacement, rival] = [begin_child(&[&parent]), network.begin_payment(1)].map(|builder| {
+        network.sign_transaction(builder.add_input(*reference, output).set_fee_percent(300))
+    });
+    for transaction in [&parent, &original, &replacement] {
+        node.submit_transaction(transaction).unwrap();
+    }
+    assert!(node.get_expiry(&original).is_some());
+    node.add_body(&[&rival]);
+    node.roll_back_chain();
+    node.advance_seconds(6);
+    assert!(
+        node.get_expiry(&original).is_some(),
+        "the replaced payment was revived"
+    );
+    assert_eq!(node.get_expiry(&replacement), None);
+}

@@ -144,7 +144,7 @@ fn create_old_chain(percent: u64) -> (TestNode, Vec<Transaction>) {
 }
 
 /// Asserts that such a chain is final within 20 s of a confirmed spend of its input.
-pub fn assert_old_chain_becomes_final(percent: u64) {
+fn assert_old_chain_becomes_final(percent: u64) {
     let (mut node, chain) = create_old_chain(percent);
     node.add_body(&[&node.network.create_payment(0)]);
     node.confirm_tip();
@@ -247,5 +247,93 @@ fn descendants_that_await_revalidation_hold_their_inputs() {
     for fund_index in [delegations.len(), delegations.len() / 2] {
         let rival = create_payments(&node.network, fund_index..fund_index + 1);
         assert!(node.submit_transaction(&rival[0]).is_err());
+    }
+}
+
+#[test]
+fn evicted_expiries_become_final_in_time() {
+    assert_old_chain_becomes_final(150);
+}
+
+#[test]
+fn a_payment_with_a_short_ttl_is_admitted_during_a_flood_of_undecided_expiries() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    node.effects.limits.mempool.max_tracked_bytes = 160_000;
+    let submit_payment = |node: &mut TestNode, fund_index| {
+        let ttl = node.get_slot() + network.config.count_slots(20_000);
+        let builder = network.begin_payment(fund_index).set_ttl(ttl);
+        node.submit_transaction(&network.sign_transaction(builder))
+    };
+    submit_payment(&mut node, 2).unwrap();
+
+    let [mut parent, winner] = [0, 1].map(|index| {
+        network.sign_transaction(add_registration(network.begin_payment(index), &network))
+    });
+    for _ in 0..6 {
+        node.submit_transaction(&parent).unwrap();
+        parent = network.sign_transaction(begin_child(&[&parent]).pad_to(15_000));
+    }
+    node.add_body(&[&winner]);
+    node.advance_seconds(1);
+    node.submit_transaction(&network.create_payment(3)).unwrap();
+    submit_payment(&mut node, 4).expect("the payment with a TTL of 20 s was refused");
+}
+
+#[test]
+fn an_evicted_chain_is_pending_again_within_seconds_also_after_a_restart() {
+    for has_restart in [false, true] {
+        let network = create_network();
+        let mut node = TestNode::new(&network);
+        let mut chain = vec![network.create_payment(0)];
+        for index in 0..3_000 {
+            node.submit_transaction(&chain[index]).unwrap();
+            chain.push(network.sign_transaction(begin_child(&[&chain[index]])));
+        }
+        chain.pop();
+        node.add_body(&[&create_bid(&network, 0, 200)]);
+        node.effects.limits.mempool.max_tracked_bytes = 100_000;
+        node.advance_seconds(1);
+        if has_restart {
+            node.restart_mempool();
+            node.set_problems([]);
+            node.advance_seconds(1);
+        }
+        node.roll_back_chain();
+        node.advance_seconds(2);
+        assert!(
+            node.list_pending().len() == chain.len(),
+            "the chain is not pending"
+        );
+    }
+}
+
+#[test]
+fn an_expiry_becomes_final_after_its_bytes_were_deleted() {
+    assert_expiry_without_bytes_becomes_final(|_| {});
+}
+
+pub fn assert_expiry_without_bytes_becomes_final(inject_fault: fn(&mut TestNode)) {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let registrations = [0, 1, 2].map(|index| {
+        network.sign_transaction(add_registration(network.begin_payment(index), &network))
+    });
+    for loser in &registrations[1..] {
+        node.submit_transaction(loser).unwrap();
+    }
+    node.add_body(&[&registrations[0]]);
+    node.confirm_tip();
+    node.effects.limits.mempool.max_tracked_bytes = 400;
+    node.advance_seconds(15);
+    inject_fault(&mut node);
+    node.add_body(&Vec::from_iter(&create_payments(&network, 1..3)));
+    node.confirm_tip();
+    node.advance_seconds(15);
+    for loser in &registrations[1..] {
+        assert!(
+            node.get_expiry(loser).unwrap().is_final,
+            "the expiry is not final"
+        );
     }
 }

@@ -55,6 +55,7 @@ pub struct PendingChange {
     pub(super) views: Views,
     pub(super) tracked: Vec<TrackedChange>,
     pub(super) groups: Vec<GroupChange>,
+    pub(super) unreadable_spenders: Arc<HashMap<OutputReference, TransactionId>>,
     pub(super) is_complete: bool,
     /// The time since its admission of each transaction that a new block includes.
     pub inclusion_latencies: Vec<Duration>,
@@ -78,6 +79,7 @@ impl PendingChange {
                 .zip(admitted.map(|transaction| transaction.map(track)))
                 .collect(),
             groups: Vec::new(),
+            unreadable_spenders: Arc::default(),
             is_complete: true,
             inclusion_latencies: Vec::new(),
         }
@@ -92,6 +94,8 @@ pub struct PendingView {
     sequences: HashMap<TransactionId, u64>,
     /// The tracked and listed transaction that spends each input.
     spenders: HashMap<OutputReference, TransactionId>,
+    /// The inputs of the pending admissions that the node cannot read.
+    unreadable_spenders: Arc<HashMap<OutputReference, TransactionId>>,
     readers: ReaderIndex,
     bundles: BundleIndex,
     is_complete: bool,
@@ -105,6 +109,7 @@ impl PendingView {
             tracked: BTreeMap::new(),
             sequences: HashMap::default(),
             spenders: HashMap::default(),
+            unreadable_spenders: Arc::default(),
             readers: ReaderIndex::default(),
             bundles: BundleIndex::default(),
             is_complete: true,
@@ -137,6 +142,7 @@ impl PendingView {
         for group in change.groups {
             self.bundles.apply_change(group);
         }
+        self.unreadable_spenders = change.unreadable_spenders;
         (self.views, self.is_complete) = (change.views, change.is_complete);
     }
 

@@ -124,6 +124,7 @@ impl<'a> PendingQuery<'a> {
             .iter_uncommitted()
             .find_map(|batch| batch.diff.get_spender(reference)))
         .or_else(|| view.spenders.get(reference).copied())
+        .or_else(|| view.unreadable_spenders.get(reference).copied())
         .or_else(|| {
             view.bundles.iter_spenders(*reference).find_map(|copy| {
                 self.resolve_transaction(copy.transaction.id());
