@@ -32,6 +32,4 @@ on its longer fork when the confirmed history returned, and denied a confirmed p
 snapshot needed. Now a reset node fetches every peer's chain until a quorum votes again, and adoption of the target suffices. So a peer that supplies the lost bodies but
 neither their EBs nor a snapshot can stop the pools until they have resumed. A store without any proof of its confirmed block resumes from that block.
 
-**Open.** Two quorums share only 50% of stake. So a reset of 60%, with 20% that was offline and never reset, undid a confirmed payment, as it did before this fix.
-Preventing that needs votes that only reset pools can combine, which is a new protocol version; there was no time for it. The runbook states the threshold,
-and `vote_of_a_reset_pool_does_not_combine_with_those_of_other_pools` is an expected failure.
+That tester also undid a confirmed payment with a reset of 60% of stake: see [bug-reset-below-the-quorum.md](bug-reset-below-the-quorum.md).

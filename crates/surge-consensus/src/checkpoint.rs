@@ -94,6 +94,23 @@ pub struct CheckpointLink {
 }
 
 impl CheckpointLink {
+    /// Creates the link that justifies `target` without an earlier source.
+    ///
+    /// Only a pool whose operator has given up the recorded history votes for it. So its certificate
+    /// proves that a whole quorum has done so.
+    pub fn create_reset(target: Checkpoint) -> Self {
+        Self {
+            source: target,
+            target,
+            nominee: None,
+        }
+    }
+
+    /// Whether this link is a result of [`Self::create_reset`].
+    pub fn is_reset(&self) -> bool {
+        self.source == self.target
+    }
+
     /// Whether a certificate on this link finalizes its source.
     pub fn is_finalizing(&self) -> bool {
         self.source.round.checked_add(1) == Some(self.target.round)
@@ -230,7 +247,8 @@ impl CheckpointVoter {
     /// must store the vote before sending it.
     #[must_use]
     pub fn try_record_vote(&mut self, link: &CheckpointLink) -> bool {
-        let is_permitted = link.is_well_formed() && link.target.round > self.last_round;
+        let is_permitted =
+            (link.is_well_formed() || link.is_reset()) && link.target.round > self.last_round;
         if is_permitted {
             self.last_round = link.target.round;
         }

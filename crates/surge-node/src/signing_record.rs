@@ -32,22 +32,25 @@ impl SigningRecordFile {
 
     /// Returns an empty record if the file does not exist.
     pub fn read_record(&self) -> Result<SigningRecord, NodeError> {
+        self.read_intact_record()?.ok_or_else(|| {
+            let cause =
+                "the signing record is corrupt or belongs to another chain; replace it with `surge reset-signing-record`";
+            NodeError::in_file(&self.path, io::Error::other(cause))
+        })
+    }
+
+    /// Like [`Self::read_record`], but returns `None` if the file is corrupt or of another chain.
+    pub fn read_intact_record(&self) -> Result<Option<SigningRecord>, NodeError> {
         let bytes = match fs::read(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                return Ok(SigningRecord::default());
+                return Ok(Some(SigningRecord::default()));
             }
             result => result.map_err(|error| NodeError::in_file(&self.path, error))?,
         };
         let content = bytes
             .split_first_chunk()
             .filter(|(checksum, content)| self.compute_checksum(content).0 == **checksum);
-        content
-            .and_then(|(_, content)| codec::decode(content).ok())
-            .ok_or_else(|| {
-                let cause =
-                    "the signing record is corrupt or belongs to another chain; replace it with `surge reset-signing-record`";
-                NodeError::in_file(&self.path, io::Error::other(cause))
-            })
+        Ok(content.and_then(|(_, content)| codec::decode(content).ok()))
     }
 
     /// Writes `record` for the owner of `config.keys_file`, who runs the node and may not be the caller.

@@ -12,7 +12,7 @@ pub struct ResetSigningRecordCommand {
     /// The TOML configuration of a stopped node.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Accepts that confirmed transactions can be undone once 50% of stake is reset.
+    /// Accepts that confirmed transactions are undone once 75% of stake is reset.
     #[arg(long)]
     accept_history_loss: bool,
 }
@@ -28,7 +28,7 @@ impl ResetSigningRecordCommand {
         let _lock = lock
             .transpose()
             .context("cannot lock data_directory; stop the node first")?;
-        let mut record = file.read_record().unwrap_or_default();
+        let mut record = file.read_intact_record()?.unwrap_or_default();
         if let Some(finalized) = record.find_finalized() {
             ensure!(
                 self.accept_history_loss,

@@ -119,6 +119,8 @@ impl Finality {
             } => {
                 let sender = self.verifying_peer.take();
                 match (result, sender) {
+                    // Another certificate may have ruled it out during the verification.
+                    (Ok(()), _) if !self.is_useful(view, &certificate.link) => {}
                     (Ok(()), _) => self.handle_certificate(effects, view, &certificate),
                     (Err(error), Some(peer)) if self.peers.remove(&peer).is_some() => {
                         effects.report_violation(
@@ -173,24 +175,25 @@ impl Finality {
         self.catch_up.request_proof(effects, requests.into_iter());
     }
 
+    fn is_useful(&self, view: &ChainView, link: &CheckpointLink) -> bool {
+        let proofs = self.newest_proofs();
+        proofs.is_advanced_by(link) && !self.is_obsolete(view, link)
+            || self.is_demanded(link)
+            || proofs.is_older_proof(link)
+                && link.source.height > view.confirmed.height
+                && is_in_view(view, link.source)
+    }
+
     /// Verifies one new certificate whose committee is known, from the longest-connected peer that
     /// has one.
     pub(super) fn verify_next_certificate(&mut self, effects: &mut Effects, view: &ChainView) {
         if self.verifying_peer.is_some() {
             return;
         }
-        let proofs = self.newest_proofs();
-        let is_useful = |link: &CheckpointLink| {
-            proofs.is_advanced_by(link) && !self.is_obsolete(view, link)
-                || self.is_demanded(link)
-                || proofs.is_older_proof(link)
-                    && link.source.height > view.confirmed.height
-                    && is_in_view(view, link.source)
-        };
         let candidate = self.peers.iter().find_map(|(id, peer)| {
             peer.iter_certificates()
                 .filter(|CheckpointCertificate { link, .. }| {
-                    is_useful(link) && !self.is_unlinked(view, link.target)
+                    self.is_useful(view, link) && !self.is_unlinked(view, link.target)
                 })
                 .find_map(|certificate| {
                     Some((

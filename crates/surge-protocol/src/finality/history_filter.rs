@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use surge_consensus::{Checkpoint, CheckpointLink};
 
-use super::Finality;
-use crate::{ChainView, chain::Chain};
+use super::{Finality, get_committee};
+use crate::{ChainView, Effects, chain::Chain};
 
 impl Finality {
     /// Finds which blocks of the waiting certificates are linked to the required ones, and which
@@ -25,23 +25,40 @@ impl Finality {
             blocks.retain(|hash| chain.is_linked(hash));
             blocks
         });
-        let certificates = self
-            .peers
-            .values()
-            .flat_map(|peer| peer.iter_certificates());
-        let justified = self.justified();
-        let has_resumed = Some(justified.round) > self.reset_round;
-        let targets = certificates
-            .map(|certificate| certificate.link.target)
-            .filter(|target| {
-                Some(target.round) <= self.reset_round
-                    && chain.is_adopted(&target.block)
-                    && (!has_resumed || chain.is_ancestor(justified.block, target.block))
-            });
-        self.recovered_blocks = (
-            justified.round,
-            targets.map(|target| target.block).collect(),
-        );
+        let state = self.newest_proofs().state;
+        // The signing record may have a nomination that the store lacks.
+        if let Some(reset) = &mut self.reset
+            && (self.recorded.iter())
+                .all(|certificate| certificate.link.target.round <= reset.round)
+        {
+            let certificates = self
+                .peers
+                .values()
+                .flat_map(|peer| peer.iter_certificates());
+            let targets = certificates.map(|certificate| certificate.link.target);
+            reset.update_recovered_blocks(chain, state, targets);
+        }
+    }
+
+    /// Applies the certificate that a reset gave up once its blocks are back, since no peer may have it.
+    pub(super) fn restore_lost_certificate(&mut self, effects: &mut Effects, view: &ChainView) {
+        if let Some(lost) =
+            (self.reset.as_ref()).and_then(|reset| reset.lost_certificate.as_deref())
+            && self.newest_proofs().is_advanced_by(&lost.link)
+            && get_committee(view, &lost.link).is_some()
+            && !self.is_obsolete(view, &lost.link)
+            && is_in_view(view, lost.link.target)
+        {
+            self.handle_certificate(effects, view, &lost.clone());
+        }
+    }
+
+    /// Returns whether `link` may be late because of a reset: it precedes one, or the node has
+    /// finalized a higher block of the history before one.
+    pub(super) fn is_of_replaced_history(&self, link: &CheckpointLink) -> bool {
+        self.reset.as_ref().is_some_and(|reset| {
+            link.target.round <= reset.round || link.target.height < self.finalized().height
+        })
     }
 
     /// Returns whether the block of `checkpoint` may conflict with a required one.
@@ -54,12 +71,13 @@ impl Finality {
     /// names a block that the chain lacks. If such a link would advance the checkpoints, it belongs
     /// to a history that was given up.
     pub(super) fn is_obsolete(&self, view: &ChainView, link: &CheckpointLink) -> bool {
-        let round = link.target.round;
-        let (justified_round, recovered_blocks) = &self.recovered_blocks;
-        let is_recovered = *justified_round == self.newest_proofs().state.justified.round
-            && recovered_blocks.contains(&link.target.block);
-        (round < self.finalized().round || Some(round) <= self.reset_round && !is_recovered)
-            && !is_in_view(view, link.target)
+        let target = link.target;
+        match &self.reset {
+            Some(reset) if target.round <= reset.round => {
+                !reset.is_recovered(view, &self.newest_proofs().state, target)
+            }
+            _ => target.round < self.finalized().round && !is_in_view(view, target),
+        }
     }
 }
 

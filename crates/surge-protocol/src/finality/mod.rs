@@ -11,6 +11,7 @@ mod exchange;
 mod history_filter;
 mod message;
 mod proofs;
+mod reset;
 mod rounds;
 mod signing_record;
 
@@ -19,7 +20,7 @@ use std::sync::Arc;
 
 use surge_consensus::{
     BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee, Height,
-    PoolKeys, Round, Timestamp,
+    PoolKeys, Timestamp,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{PoolId, Slot};
@@ -38,6 +39,7 @@ use catch_up::CatchUp;
 use departures::DepartureDetector;
 use exchange::Peer;
 use proofs::Proofs;
+use reset::Reset;
 use rounds::Rounds;
 
 /// The checkpoint state of one node.
@@ -55,11 +57,7 @@ pub struct Finality {
     /// before it.
     recorded: Vec<CheckpointCertificate>,
     record_state: RecordState,
-    /// See [`SigningRecord::reset_round`].
-    reset_round: Option<Round>,
-    /// A justified round, and the adopted targets of certificates up to `reset_round` that its
-    /// checkpoint does not rule out.
-    recovered_blocks: (Round, BTreeSet<BlockHash>),
+    reset: Option<Reset>,
     /// The blocks of waiting certificates that are linked to the required ones. `None` once those
     /// are confirmed.
     linked_blocks: Option<BTreeSet<BlockHash>>,
@@ -108,6 +106,7 @@ impl Finality {
             let checkpoint = Checkpoint::from_block(confirmed, round);
             (durable.state.finalized, durable.state.justified) = (checkpoint, checkpoint);
         }
+        let reset = Reset::from_record(config.clone(), &record);
         let mut recorded = record.certificates;
         let recorded_proofs = Proofs::new(config.genesis_hash).with_certificates(&recorded);
         let is_record_stale = (durable.list_certificates().iter())
@@ -129,8 +128,7 @@ impl Finality {
                 true => RecordState::Stale,
                 false => RecordState::Current,
             },
-            reset_round: record.reset_round,
-            recovered_blocks: Default::default(),
+            reset,
             linked_blocks: None,
             demanded_height: None,
             demanded_checkpoint: None,
@@ -165,7 +163,7 @@ impl Finality {
             justified: self.justified(),
             finalized: self.finalized(),
             older_finalized: self.durable.older_finalized,
-            is_reset_pending: Some(self.justified().round) <= self.reset_round,
+            is_reset_pending: self.reset.as_ref().is_some_and(|reset| reset.is_pending),
             nominee: self.durable.state.nomination.map(|(_, block)| block),
         }
     }
@@ -225,7 +223,9 @@ impl Finality {
         if proofs == *self.newest_proofs() {
             return;
         }
-        if proofs.state.nomination != self.newest_proofs().state.nomination {
+        if proofs.state.nomination != self.newest_proofs().state.nomination
+            && !self.is_of_replaced_history(&certificate.link)
+        {
             self.rounds.check_nomination(effects.now, view, certificate);
         }
         self.write_proofs(effects, proofs, records);
@@ -237,7 +237,9 @@ impl Finality {
             return;
         }
         self.record_state = RecordState::Writing;
-        if let Some(certificate) = &self.durable.nominated {
+        if let Some(certificate) = &self.durable.nominated
+            && !self.is_of_replaced_history(&certificate.link)
+        {
             self.rounds.check_nomination(effects.now, view, certificate);
         }
         self.write_proofs(effects, self.durable.clone(), Vec::new());
@@ -248,7 +250,9 @@ impl Finality {
         effects.emit(Output::WriteSigningRecord(SigningRecord {
             certificates: recorded.list_certificates(),
             cool_down_end_round: self.rounds.cool_down_end_round,
-            reset_round: self.reset_round,
+            reset_round: self.reset.as_ref().map(|reset| reset.round),
+            lost_certificate: (self.reset.as_ref())
+                .and_then(|reset| reset.lost_certificate.clone()),
         }));
         self.unwritten
             .push_back((effects.write_urgently(records), proofs));
@@ -299,6 +303,12 @@ impl Finality {
             }
         };
         if let Some(proofs) = proofs {
+            if let Some(reset) = &mut self.reset {
+                let (justified, round) =
+                    (proofs.state.justified, self.config.get_round(effects.now));
+                reset.count_old_votes(effects, view, justified, votes);
+                self.rounds.is_reset_vote_due = reset.is_vote_due(justified, round);
+            }
             self.rounds
                 .handle_tick(effects, proofs, view, unexecuted_slots, votes, keys);
         }
@@ -312,6 +322,7 @@ impl Finality {
                 self.handle_certificate(effects, view, &certificate.clone());
             }
         }
+        self.restore_lost_certificate(effects, view);
         self.verify_next_certificate(effects, view);
         self.request_older_proof(effects, view);
     }

@@ -38,6 +38,8 @@ pub(super) struct Rounds {
     contested_link: Option<CheckpointLink>,
     /// The newest round in which this pool, or enough stake to block a quorum, omitted the nominee.
     pub cool_down_round: Option<Round>,
+    /// Whether the current round's link is [`CheckpointLink::create_reset`].
+    pub is_reset_vote_due: bool,
 }
 
 impl Rounds {
@@ -59,6 +61,7 @@ impl Rounds {
             cool_down_end_round,
             contested_link: None,
             cool_down_round: None,
+            is_reset_vote_due: false,
         }
     }
 
@@ -176,7 +179,8 @@ impl Rounds {
         view: &ChainView,
         votes: &VotePool,
     ) -> Option<(CheckpointLink, Bitmap)> {
-        let (link, _) = self.open_link?;
+        // Until a quorum gives up the lost history, its transactions stay confirmed.
+        let (link, _) = self.open_link.filter(|(link, _)| !link.is_reset())?;
         let (committee, round) = (get_committee(view, &link)?, link.target.round);
         if self.contested_link.is_some() && self.cool_down_round < Some(round) {
             let subject = VoteSubject::Checkpoint(omit_nominee(link));
@@ -267,6 +271,11 @@ impl Rounds {
             config.is_deep(checkpoint.height, cutoff_height)
                 && checkpoint.snapshot_index <= max_snapshot_index
         })?;
+        if self.is_reset_vote_due {
+            let block = view.get_block(link.source.height)?;
+            let checkpoint = Checkpoint::from_block(block, round);
+            return Some((CheckpointLink::create_reset(checkpoint), false));
+        }
         // An adversary that withholds its blocks halves the chain's growth, so a cool-down of fixed
         // duration would permit several reversals within `security_parameter` blocks.
         let end_height = state.justified.height + config.consensus.security_parameter;

@@ -22,20 +22,23 @@ pub struct SigningRecord {
     /// to this round counts only if the node has its target.
     #[n(2)]
     pub reset_round: Option<Round>,
+    /// The newest certificate that the reset gave up. The pool may have voted from its target, so it
+    /// casts only reset votes while its justified checkpoint is of an earlier round.
+    #[n(3)]
+    pub lost_certificate: Option<Box<CheckpointCertificate>>,
 }
 
 impl SigningRecord {
     /// Forgets the certificates and the cool-down. With `loss_round`, it also gives up every other
     /// certificate up to that round whose block the node lacks.
     pub fn reset_history(&mut self, loss_round: Option<Round>) {
-        let rounds = self
-            .certificates
-            .iter()
-            .map(|certificate| certificate.link.target.round);
+        let forgotten = self.certificates.iter().filter(|_| loss_round.is_some());
+        let newest = (forgotten.chain(self.lost_certificate.as_deref()))
+            .max_by_key(|certificate| certificate.link.target.round);
+        let newest_round = newest.map(|certificate| certificate.link.target.round);
         *self = Self {
-            reset_round: loss_round
-                .map(|round| rounds.fold(round, Ord::max))
-                .or(self.reset_round),
+            reset_round: loss_round.or(self.reset_round).max(newest_round),
+            lost_certificate: newest.cloned().map(Box::new),
             ..Self::default()
         };
     }

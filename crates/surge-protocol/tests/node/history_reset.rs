@@ -11,6 +11,7 @@ use surge_protocol::{
 use crate::{
     confirmation::{certify_link, create_proof},
     harness::{Harness, create_status},
+    nomination::certify_last_vote,
     sync_status::create_confirmed_chain,
 };
 
@@ -31,6 +32,12 @@ fn reset_node() -> (Harness, Vec<Arc<AppliedBlock>>, CheckpointCertificate) {
     harness.voted_links.clear();
     harness.restart_node(true, ChainPoint::from(&*blocks[4]));
     (harness, lost, lost_proof)
+}
+
+/// Returns the source of the first vote that is no reset vote.
+fn get_first_source(harness: &Harness) -> Checkpoint {
+    let mut links = harness.voted_links.iter();
+    links.find(|link| !link.is_reset()).unwrap().source
 }
 
 #[test]
@@ -73,7 +80,7 @@ fn reset_node_still_confirms_the_history_if_a_peer_has_its_blocks() {
     harness.announce_tip(&lost[9]);
     harness.run_rounds(2);
     assert_eq!(harness.view.confirmed.hash, lost[7].hash);
-    assert_eq!(harness.voted_links[0].source, lost_proof.link.target);
+    assert_eq!(get_first_source(&harness), lost_proof.link.target);
 }
 
 #[test]
@@ -91,7 +98,7 @@ fn reset_node_votes_from_a_stored_finalized_block_whose_proof_has_a_lost_target(
     let tip = ChainPoint::from(harness.disk.headers.last().unwrap());
     harness.restart_node(true, tip);
     harness.run_rounds(3);
-    assert_eq!(harness.voted_links[0].source, link.source);
+    assert_eq!(get_first_source(&harness), link.source);
     assert_eq!(harness.view.confirmed.height, 3);
 }
 
@@ -153,4 +160,135 @@ fn reset_resumes_from_a_confirmed_block_that_has_no_stored_proof() {
     let recovered = RecoveredState::from_genesis(blocks[2].clone());
     let finality = Finality::new(config, None, &recovered, record, harness.now);
     assert_eq!(finality.justified().block, blocks[2].hash);
+}
+
+/// Ordinary votes of 50% of stake would form a quorum with 25% that was offline and never reset.
+#[test]
+fn vote_of_a_reset_pool_does_not_combine_with_those_of_other_pools() {
+    let (mut harness, _) = create_confirmed_chain();
+    let round = harness.network.config.get_round(harness.now);
+    harness.signing_record.reset_history(Some(round));
+    harness.voted_links.clear();
+    harness.restart_node(false, (&*harness.network.genesis_block).into());
+    harness.run_rounds(3);
+    assert!(
+        harness
+            .voted_links
+            .iter()
+            .all(|link| link.source.round >= round),
+        "a reset pool cast an ordinary vote from an older source"
+    );
+}
+
+/// Returns a node that was reset with an empty disk and has voted since, and the lost blocks with
+/// the proof of the third.
+fn reset_empty_node() -> (Harness, Vec<Arc<AppliedBlock>>, CheckpointCertificate) {
+    let (mut harness, lost) = create_confirmed_chain();
+    let lost_proof = harness.disk.finalized[&3].clone();
+    let round = harness.network.config.get_round(harness.now);
+    harness.signing_record.reset_history(Some(round));
+    harness.voted_links.clear();
+    harness.restart_node(false, (&*harness.network.genesis_block).into());
+    harness.run_rounds(3);
+    (harness, lost, lost_proof)
+}
+
+fn run_until_next_round(harness: &mut Harness) -> Round {
+    let round = harness.network.config.get_round(harness.now) + 1;
+    harness.run_until(harness.network.config.get_round_start(round));
+    round
+}
+
+/// Resumes the rounds on a new fork. Returns the node's vote that nominates one of its blocks.
+fn vote_for_new_nominee(harness: &mut Harness, block_count: u64) -> CheckpointLink {
+    let fork = harness.create_fork(&harness.get_tip(), block_count);
+    harness.announce_tip(fork.last().unwrap());
+    let mut links = (0..4).map(|_| certify_last_vote(harness));
+    let link = links.find(|link| fork.iter().any(|block| Some(block.hash) == link.nominee));
+    link.unwrap()
+}
+
+#[test]
+fn reset_pools_below_the_quorum_report_no_absence() {
+    let (mut harness, ..) = reset_empty_node();
+    for _ in 0..2 {
+        run_until_next_round(&mut harness);
+        harness.send_checkpoint_vote(0, *harness.voted_links.last().unwrap());
+        assert!(!harness.readiness.may_report_absence());
+    }
+    harness.send_checkpoint_vote(1, *harness.voted_links.last().unwrap());
+    assert!(harness.readiness.may_report_absence());
+}
+
+#[test]
+fn reset_pool_that_recovers_its_blocks_votes_with_pools_that_were_not_reset() {
+    let (mut harness, lost, lost_proof) = reset_empty_node();
+    // The peer lacks the newest certificate.
+    harness.announce_tip(&lost[4]);
+    harness.run_rounds(2);
+    assert_eq!(harness.view.confirmed.hash, lost[2].hash);
+    let links = harness.voted_links.last_chunk::<2>().unwrap();
+    assert!(
+        links
+            .iter()
+            .any(|link| link.source == lost_proof.link.target)
+    );
+    assert!(links.iter().any(|link| link.source == link.target));
+}
+
+#[test]
+fn reset_pool_leaves_a_new_nominee_only_once_no_quorum_can_have_justified_it() {
+    let (mut harness, lost, lost_proof) = reset_empty_node();
+    vote_for_new_nominee(&mut harness, 8);
+    assert!(certify_last_vote(&mut harness).target.height > 0);
+    // The pool crashes before that justification arrives, which other pools may have.
+    harness.restart_node(true, ChainPoint::from(&*lost[4]));
+    harness.send_message(create_status(Some(lost_proof.clone())));
+    harness.run_rounds(5);
+    assert_eq!(harness.view.confirmed.height, 0);
+
+    // Pool 2 has just under 25% of stake, and pool 1 has 0.1%.
+    let source = lost_proof.link.target;
+    let link = CheckpointLink {
+        source,
+        target: Checkpoint {
+            round: run_until_next_round(&mut harness),
+            ..source
+        },
+        nominee: None,
+    };
+    for (pool_index, expected_height) in [(2, 0), (1, 3)] {
+        harness.send_checkpoint_vote(pool_index, link);
+        assert_eq!(harness.view.confirmed.height, expected_height);
+    }
+}
+
+#[test]
+fn shorter_history_returns_after_the_first_new_certificate() {
+    let (mut harness, lost, lost_proof) = reset_empty_node();
+    let missed_link = vote_for_new_nominee(&mut harness, 8);
+    harness.send_message(create_status(Some(lost_proof)));
+    harness.announce_tip(&lost[4]);
+    harness.run_rounds(2);
+    let nomination = certify_link(&harness.network, missed_link, 0..4);
+    harness.send_message(create_status(Some(nomination)));
+    harness.run_rounds(1);
+    assert_eq!(harness.view.confirmed.hash, lost[2].hash);
+    assert_eq!(harness.signing_record.cool_down_end_round, 0);
+}
+
+#[test]
+fn nomination_of_the_returning_history_starts_no_cool_down() {
+    let (mut harness, lost, lost_proof) = reset_empty_node();
+    let fork = harness.create_fork(&harness.get_tip(), 8);
+    harness.announce_tip(&fork[7]);
+    let link = CheckpointLink {
+        nominee: Some(lost[2].hash),
+        ..lost_proof.link
+    };
+    let nomination = certify_link(&harness.network, link, 0..4);
+    harness.send_message(create_status(Some(nomination)));
+    harness.announce_tip(&lost[4]);
+    assert_eq!(harness.view.confirmed.hash, lost[2].hash);
+    assert_eq!(harness.signing_record.cool_down_end_round, 0);
 }

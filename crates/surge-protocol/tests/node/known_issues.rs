@@ -178,22 +178,3 @@ fn pool_without_a_seat_in_the_former_committee_counts_toward_the_next_majority()
         "a majority of both committees runs, but the node is not ready"
     );
 }
-
-/// Such votes of 50% of stake form a quorum with 25% that was offline and never reset.
-#[test]
-#[should_panic(expected = "a reset pool cast an ordinary vote from an older source")]
-fn vote_of_a_reset_pool_does_not_combine_with_those_of_other_pools() {
-    let (mut harness, _) = crate::sync_status::create_confirmed_chain();
-    let round = harness.network.config.get_round(harness.now);
-    harness.signing_record.reset_history(Some(round));
-    harness.voted_links.clear();
-    harness.restart_node(false, (&*harness.network.genesis_block).into());
-    harness.run_rounds(3);
-    assert!(
-        harness
-            .voted_links
-            .iter()
-            .all(|link| link.source.round >= round),
-        "a reset pool cast an ordinary vote from an older source"
-    );
-}

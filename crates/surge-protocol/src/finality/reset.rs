@@ -1,0 +1,129 @@
+//! Decides between a history that the operator gave up and the one that replaces it.
+//!
+//! A node returns to the old history as soon as it has the blocks, unless it knows a nomination of
+//! another. Other pools may have justified that nominee with this pool's vote, and would then never
+//! return. So it first waits until over 25% of stake votes on the old history, which rules that out.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use surge_consensus::{
+    BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, FinalityState,
+    Round, VoteSubject,
+};
+
+use super::{SigningRecord, get_committee, history_filter::is_in_view};
+use crate::{ChainView, Effects, chain::Chain, votes::VotePool};
+
+#[derive(Debug)]
+pub(super) struct Reset {
+    config: Arc<ChainConfig>,
+    /// See [`SigningRecord::reset_round`].
+    pub round: Round,
+    /// See [`SigningRecord::lost_certificate`].
+    pub lost_certificate: Option<Box<CheckpointCertificate>>,
+    /// Whether the node has confirmed no block that was forged after `round`.
+    pub is_pending: bool,
+    /// The adopted targets of certificates up to `round` that the justified checkpoint permits.
+    old_targets: BTreeSet<Checkpoint>,
+    /// A state, and the blocks of `old_targets` that its nomination permits too.
+    recovered_blocks: Option<(FinalityState, BTreeSet<BlockHash>)>,
+    /// A round, and the `old_targets` whose votes the node collects in it.
+    open_targets: (Round, BTreeSet<Checkpoint>),
+    /// The old target for which over 25% of stake has voted in the current round.
+    supported_target: Option<Checkpoint>,
+}
+
+impl Reset {
+    pub fn from_record(config: Arc<ChainConfig>, record: &SigningRecord) -> Option<Self> {
+        Some(Self {
+            config,
+            round: record.reset_round?,
+            lost_certificate: record.lost_certificate.clone(),
+            is_pending: true,
+            old_targets: BTreeSet::new(),
+            recovered_blocks: None,
+            open_targets: Default::default(),
+            supported_target: None,
+        })
+    }
+
+    /// Returns whether the node opens the reset link in `round`, in place of the ordinary one.
+    ///
+    /// A node that lacks nothing alternates, because a quorum for either link may need its vote.
+    pub fn is_vote_due(&self, justified: Checkpoint, round: Round) -> bool {
+        (self.lost_certificate.as_ref())
+            .is_some_and(|lost| justified.round < lost.link.target.round)
+            || justified.round <= self.round && round.is_multiple_of(2)
+    }
+
+    /// Finds which of the peers' `targets` belong to an old history that `state` lets the node resume.
+    pub fn update_recovered_blocks(
+        &mut self,
+        chain: &Chain,
+        state: FinalityState,
+        targets: impl Iterator<Item = Checkpoint>,
+    ) {
+        let confirmed_time = self.config.get_slot_start(chain.view().confirmed.slot);
+        self.is_pending = self.config.get_round(confirmed_time) <= self.round;
+        let justified = state.justified;
+        self.old_targets = targets
+            .chain(self.lost_certificate.iter().map(|lost| lost.link.target))
+            .filter(|target| {
+                target.round <= self.round
+                    && chain.is_adopted(&target.block)
+                    && (justified.round <= self.round
+                        || chain.is_ancestor(justified.block, target.block))
+            })
+            .collect();
+        let nomination = state.nomination.filter(|&(round, _)| round > self.round);
+        let recovered = self.old_targets.iter().filter(|&&target| {
+            self.supported_target == Some(target)
+                || justified.round <= self.round
+                || nomination.is_none_or(|(_, nominee)| chain.is_ancestor(nominee, target.block))
+        });
+        self.recovered_blocks = Some((state, recovered.map(|target| target.block).collect()));
+    }
+
+    /// Returns whether a node in `state` may apply an old certificate that has `target`.
+    pub fn is_recovered(
+        &self,
+        view: &ChainView,
+        state: &FinalityState,
+        target: Checkpoint,
+    ) -> bool {
+        let is_listed = (self.recovered_blocks.as_ref())
+            .is_some_and(|(key, blocks)| key == state && blocks.contains(&target.block));
+        let is_uncontested =
+            state.justified.round <= self.round || target.height <= state.justified.height;
+        is_listed || is_uncontested && is_in_view(view, target)
+    }
+
+    /// Collects the votes of the pools that are on the old history, while this node is on a new one.
+    pub fn count_old_votes(
+        &mut self,
+        effects: &mut Effects,
+        view: &ChainView,
+        justified: Checkpoint,
+        votes: &mut VotePool,
+    ) {
+        let round = self.config.get_round(effects.now);
+        // The targets are not verified yet, so a peer gets one choice per round.
+        if self.open_targets.0 < round {
+            let targets = (self.old_targets.iter().copied())
+                .filter(|target| justified.round > self.round && target.height > justified.height);
+            self.open_targets = (round, targets.collect());
+        }
+        let round_end = self.config.get_round_start(round + 1);
+        self.supported_target = self.open_targets.1.iter().copied().find(|&source| {
+            let link = CheckpointLink::create_reset(Checkpoint { round, ..source });
+            let subjects = [link, CheckpointLink { source, ..link }].map(VoteSubject::Checkpoint);
+            get_committee(view, &link).is_some_and(|committee| {
+                for subject in subjects {
+                    votes.open_subject(effects, subject, committee.clone(), round_end, round_end);
+                }
+                committee.total_stake() - votes.count_voted_stake(subjects, &committee)
+                    < committee.quorum_stake()
+            })
+        });
+    }
+}

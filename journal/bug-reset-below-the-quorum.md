@@ -1,0 +1,23 @@
+# A reset of 60% of stake undid a confirmed payment
+
+**Found by** a tester of the first fix of the reset, a model, on node processes.
+
+**Symptom.** A pool with 20% was offline while the others confirmed a payment. A pool with 60% lost its disk and was reset. The two confirmed a conflicting payment.
+
+**Cause.** A reset pool cast ordinary votes from an older source, which Casper counts as faulty. Two quorums share only 50% of stake.
+
+**Fix.** The reset keeps the record's newest certificate. Until the pool has a justified checkpoint of that round or a later one, it votes only for a link whose
+source equals its target. No other pool signs such a link, so its certificate needs 75% of reset stake. Every later vote has a newer source than any
+before the reset, so Casper's argument holds again. Votes for the reset link are no evidence of a majority, or 60% would deny the payment.
+
+A signing domain of its own was the first idea. It needs a new protocol version, which a halted chain cannot activate, and a new kind of stored certificate.
+The certificate of a reset link is an ordinary one, which earlier releases verify and store.
+
+A reset pool that lacks nothing may be needed for either quorum. Two votes in one round could justify two blocks in it, so the pool alternates.
+The command also no longer takes a read error for a corrupt record, which dropped the certificate.
+
+**Cost.** The record has an optional fourth field. Only reset nodes relay reset votes, so relays between the pools must be reset too, as the runbook says. Resuming takes up to two
+more rounds. A pool whose record is lost or corrupt still counts toward the 50%, with or without a reset.
+
+**Tests.** In `tests/node/history_reset.rs`, `vote_of_a_reset_pool_does_not_combine_with_those_of_other_pools`, `reset_pools_below_the_quorum_report_no_absence` and
+`reset_pool_that_recovers_its_blocks_votes_with_pools_that_were_not_reset`. All failed before.

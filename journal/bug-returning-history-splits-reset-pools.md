@@ -1,0 +1,23 @@
+# The return of a lost history split the reset pools, or started a cool-down
+
+**Found by** a tester of the second fix of the reset, a model, on node processes.
+
+**Symptom.** One of two reset pools crashed after its vote to justify the first new block, and restarted beside a relay with the lost history. It confirmed that
+history, the other pool kept the justified fork, and nothing was confirmed again. A return without a crash paused confirmation for three hours.
+
+**Cause.** A return is irrevocable, and a pool made it although its own vote might have bound others to the fork. The old nomination looked withheld: the
+pool had signed it, it was late, and the pool's fork omitted its nominee.
+
+**Fix.** A pool can be one certificate behind the others, so any single point after which nodes refuse the old history only moves the split. `finality/reset.rs` has three stages.
+Before a fork is nominated, a node returns at once. Once that is justified, never. In between, it returns only after over 25% of stake has voted
+for the old target, which shows that no quorum reached the middle stage. False votes can only make it return where it did before this fix.
+
+Letting those votes also undo a justification was rejected: 26% of stake could then undo the first new confirmed block.
+
+A node now fetches shorter chains until it confirms a new block, and no nomination of the history that it has left or rejoined starts a cool-down.
+
+**Limits.** Up to 25% of stake can return while the rest goes on; those nodes need the runbook again. A node counts votes only in a committee that it knows. If a
+history that is two epochs ahead returns in the one round of the first nomination, the pools can still split, until those on the fork are reset again.
+
+**Tests.** `reset_pool_leaves_a_new_nominee_only_once_no_quorum_can_have_justified_it`, `shorter_history_returns_after_the_first_new_certificate` and
+`nomination_of_the_returning_history_starts_no_cool_down`. All failed before.
