@@ -1,6 +1,6 @@
-# A pruned, failed script of an earlier release can read `confirmed`
+# A pruned, failed script of an earlier release could read `confirmed`
 
-Found by a model that reviewed the journal, by argument. It is fixed only in part.
+Found by a model that reviewed the journal, by argument.
 
 ## Cause
 
@@ -16,21 +16,24 @@ A second tester, a model, found that one unreadable sector in such a block's bun
 the store every 5 s. A read error while building the batch no longer fails the writer, and the fourth consecutive attempt
 prunes the block without its outcomes (`unreadable_bundle_delays_pruning_and_does_not_fail_the_writer`).
 
-## What remains
+The same tester found that a block with a damaged bundle was pruned without its outcomes, although a peer had the
+bundle. Pruning now requests such a block and waits three calls for it. It treats an unreadable manifest alike, which
+used to stop it for good.
 
-The same tester found that a block with a damaged bundle is pruned without its outcomes, although a peer has the bundle
-(expected failure `block_with_a_damaged_bundle_is_not_pruned_without_its_script_outcomes`).
-
-For a block that an earlier release has already pruned, the store cannot tell that failure from a successful
-transaction with one output. Requiring outputs 0 and 1 was tried. It turned a successful transaction of the released
-test data into `unavailable` for good, as it would every payment without change. The misreported transaction has no
-output, so nobody waits for a payment from it, and that change was undone.
+For a block that is pruned without its outcomes, the store cannot tell that failure from a success with one output: the
+id, the spent inputs and the one output are all that it has of either. So only outputs 0 and 1 together count as proof.
+That alone was tried before and undone, because it left every payment without change `unavailable` for good. Now the
+query also requests the block. When it arrives, the writer records its outcomes and deletes its objects again, so queries
+cannot fill the disk.
 
 ## Cost
 
-Pruning advances by at most about 20,000 blocks and earlier releases' transactions per call.
+Pruning advances by at most about 20,000 blocks and earlier releases' transactions per call. A successful transaction
+with one output in such a block reads `unavailable` until a peer supplies the block, and for good if none has it. It
+used to read `confirmed`, and one test of released data asserted that.
 
 ## Tests
 
-`pruning_first_records_the_outcomes_that_an_earlier_release_omitted`, and the expected failure
+`pruning_first_records_the_outcomes_that_an_earlier_release_omitted`, `tests/script_outcomes.rs` in `surge-storage`,
+`a_pruned_failed_script_without_outputs_is_never_confirmed` and
 `failed_script_without_outputs_that_an_earlier_release_pruned_is_not_confirmed`.

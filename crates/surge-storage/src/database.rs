@@ -16,7 +16,7 @@ use surge_protocol::{
 
 use crate::committed_ebs::FileChange;
 use crate::error::{Result, StorageError};
-use crate::prune::{IndexProgress, Reclamation};
+use crate::prune::{IndexProgress, Reclamation, UnreadableBlocks};
 use crate::reader::{CorruptionFlag, Reader};
 use crate::recovery::Opener;
 use crate::replica::Replica;
@@ -39,8 +39,7 @@ pub struct Database {
     pub(crate) corruption: Arc<CorruptionFlag>,
     pub(crate) index_progress: Mutex<IndexProgress>,
     pub(crate) reclamation: Mutex<Reclamation>,
-    /// Consecutive calls of `prune_history` that failed to read.
-    pub(crate) prune_failure_count: Mutex<u32>,
+    pub(crate) unreadable_blocks: Mutex<UnreadableBlocks>,
     pub(crate) spent_outputs: Mutex<SpentOutputQueue>,
     /// The transactions whose final expiry was written since the last sync.
     unsynced_expiries: Mutex<HashSet<TransactionId>>,
@@ -82,7 +81,7 @@ impl Database {
             corruption: writer.corruption.clone(),
             index_progress: Mutex::default(),
             reclamation: Mutex::default(),
-            prune_failure_count: Mutex::default(),
+            unreadable_blocks: Mutex::default(),
             spent_outputs: Mutex::new(SpentOutputQueue::new(recovered.confirmed.clone())),
             unsynced_expiries: Mutex::default(),
             tables: RwLock::new(Some(writer.tables.clone())),

@@ -151,6 +151,18 @@ impl Engine {
         self.maintain_keyspace(keyspace)
     }
 
+    /// Returns once the tables have every earlier write.
+    pub fn flush_all_keyspaces(&self) -> Result<()> {
+        self.run_unless_failed(|| {
+            for name in self.list_keyspace_names() {
+                let keyspace = self.keyspace(&name, Default::default)?;
+                self.flush_keyspace(&keyspace)?;
+                keyspace.flush(false)?;
+            }
+            Ok(())
+        })
+    }
+
     fn flush_keyspace(&self, keyspace: &Keyspace) -> Result<()> {
         // A running flush has already synced the journal, and may also take the buffer sealed here.
         self.sync_journal()?;

@@ -5,6 +5,7 @@
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use fjall::{Keyspace, OwnedWriteBatch};
 use itertools::Itertools;
@@ -127,7 +128,7 @@ pub struct IndexedRange {
 /// It has one writer at a time. Readers ignore the heights above [`Self::get_range`].
 pub struct HistoryIndex {
     keyspace: Keyspace,
-    engine: Engine,
+    pub(crate) engine: Arc<Engine>,
     /// Keeps a scan from starting in the middle of a batch, which the engine can expose item by item.
     commit_lock: Mutex<()>,
 }
@@ -141,6 +142,8 @@ impl crate::Database {
     /// Opens the node's index, and replaces a corrupt one with an empty one. `failure` is the error
     /// after which the previous instance was closed.
     pub fn open_history_index(&self, failure: Option<StorageError>) -> Result<HistoryIndex> {
+        // The next instance may lack blocks of the previous one. The lock also waits for its flush.
+        *self.index_progress.lock() = Default::default();
         let path = self.get_history_path();
         let result = match failure {
             Some(error @ StorageError::Corrupt(_)) => Err(error),
@@ -172,7 +175,7 @@ impl HistoryIndex {
         engine.sync_directories()?;
         Ok(Self {
             keyspace,
-            engine,
+            engine: engine.into(),
             commit_lock: Mutex::default(),
         })
     }

@@ -16,6 +16,7 @@
 //! checksums.
 
 mod backup;
+mod block_transactions;
 mod committed_ebs;
 mod database;
 mod directory;
@@ -37,6 +38,7 @@ mod schema;
 mod script_outcomes;
 mod spenders;
 mod spent_outputs;
+mod transaction_ids;
 mod worker;
 mod writer;
 

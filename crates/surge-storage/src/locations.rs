@@ -1,16 +1,18 @@
 //! The index from a transaction's id to its location: a list of runs, and in memory the confirmed
 //! blocks that those lack. The tasks of the [UTxO set](crate::outputs) write and merge the runs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use surge_consensus::{AppliedBlock, Height};
-use surge_crypto::codec;
+use surge_crypto::{Hash32, codec};
 use surge_ledger::TransactionId;
 use surge_protocol::TransactionLocation;
 
 use crate::error::Result;
+use crate::reader::require;
 use crate::runs::{RunBuilder, RunList};
 
 /// Precedes the id in a key.
@@ -76,6 +78,20 @@ impl LocationIndex {
             }
         }
         read_location(&content.runs, id)
+    }
+
+    /// Reads all runs, and returns their ids of the block at `height` in ledger order.
+    pub fn scan_block_ids(&self, height: Height) -> Result<Vec<TransactionId>> {
+        let (content, mut ids) = (self.0.read().clone(), BTreeMap::new());
+        for entry in content.runs.scan_prefix(&[LOCATION_TAG], false) {
+            let entry = entry?;
+            let location: TransactionLocation = codec::decode(&entry.value)?;
+            if location.height == height {
+                let id = require(entry.key.last_chunk(), "the id of a location")?;
+                ids.insert(location.index, TransactionId(Hash32(*id)));
+            }
+        }
+        Ok(ids.into_values().collect())
     }
 }
 

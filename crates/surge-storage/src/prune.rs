@@ -1,18 +1,20 @@
 //! Deletes the bodies, manifests and bundles of old blocks. Headers and indexes stay, so every
 //! transaction keeps its status and its position.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
 
 use fjall::OwnedWriteBatch;
-use surge_consensus::{ChainConfig, Height};
+use surge_consensus::{BlockHash, ChainConfig, Height};
 use surge_crypto::codec;
 use surge_ledger::Slot;
 use surge_protocol::{ConfirmedBlock, Object, ObjectKey, diffusion::MAX_CLOCK_SKEW};
 
+use crate::engine::Engine;
 use crate::error::{Result, StorageError};
 use crate::reader::Reader;
 use crate::schema::Prefix;
-use crate::script_outcomes::store_failed_indexes;
+use crate::script_outcomes::{complete_record, store_failed_indexes};
 use crate::writer::Writer;
 use crate::{Database, HistoryIndex};
 
@@ -27,6 +29,29 @@ const LOW_FREE_BYTES: u64 = 1 << 30;
 const RECLAMATION_PASS_COUNT: usize = 20;
 /// Deletions that justify another series of passes.
 const RECLAMATION_DELETION_COUNT: usize = 1_000;
+
+/// Calls of [`Database::prune_history`] that stop at an unreadable block, so that a peer can supply it.
+const MAX_READ_FAILURE_COUNT: u32 = 3;
+
+/// The blocks whose objects pruning needs and has failed to read.
+#[derive(Default)]
+pub struct UnreadableBlocks {
+    failure_counts: BTreeMap<Height, u32>,
+    unreported_height: Option<Height>,
+}
+
+impl UnreadableBlocks {
+    /// Counts a failed read at `height`, and returns whether pruning must stop there for now.
+    pub fn request_retry(&mut self, height: Height) -> bool {
+        let failure_count = self.failure_counts.remove(&height).unwrap_or(0) + 1;
+        let is_retried = failure_count <= MAX_READ_FAILURE_COUNT;
+        if is_retried {
+            self.failure_counts.insert(height, failure_count);
+            self.unreported_height = Some(height);
+        }
+        is_retried
+    }
+}
 
 /// The progress of the current series of passes. One is due after each start.
 #[derive(Default)]
@@ -55,6 +80,9 @@ pub struct IndexProgress {
     /// The values of `height` that pruning has seen and may not reach yet, oldest first.
     recent_heights: VecDeque<Height>,
     prunable_height: Height,
+    /// The height up to which the tables of the index, and not only its journal, have the blocks.
+    flushed_height: Height,
+    engine: Weak<Engine>,
 }
 
 impl IndexProgress {
@@ -71,6 +99,20 @@ impl IndexProgress {
         }
         self.prunable_height
     }
+
+    /// Writes the blocks up to `max_height` to the tables of the index, and returns the greatest such
+    /// height that those have. Damage in a journal loses every later batch that no table has.
+    fn flush_index(&mut self, max_height: Height) -> Height {
+        if self.flushed_height < max_height
+            && let Some(engine) = self.engine.upgrade()
+        {
+            match engine.flush_all_keyspaces() {
+                Ok(()) => self.flushed_height = self.height,
+                Err(error) => tracing::warn!(%error, "cannot flush the history index"),
+            }
+        }
+        self.flushed_height.min(max_height)
+    }
 }
 
 impl Database {
@@ -80,7 +122,8 @@ impl Database {
         let height = index.get_range()?.map_or(0, |range| range.height);
         if height != self.index_progress.lock().height {
             index.sync()?;
-            self.index_progress.lock().height = height;
+            let mut progress = self.index_progress.lock();
+            (progress.height, progress.engine) = (height, Arc::downgrade(&index.engine));
         }
         Ok(())
     }
@@ -92,30 +135,31 @@ impl Database {
         self.reclaim_space(self.get_free_bytes()?)?;
         self.prune_spent_outputs()?;
         self.store_spent_outputs()?;
-        let has_index = self.get_history_path().try_exists()?;
+        let confirmed_height = self.run_writer(|writer, _, _| Ok(writer.confirmed_height))?;
+        let mut max_height = confirmed_height.saturating_sub(retained_block_count);
+        if self.get_history_path().try_exists()? {
+            let delay_count = retained_block_count.min(MAX_FEED_DELAY_BLOCK_COUNT);
+            let mut progress = self.index_progress.lock();
+            let indexed_height = progress.advance_to(confirmed_height.saturating_sub(delay_count));
+            max_height = progress.flush_index(max_height.min(indexed_height));
+        }
         self.run_writer(|writer, _, _| {
-            let get_height_below = |count| writer.confirmed_height.saturating_sub(count);
-            let mut max_height = get_height_below(retained_block_count);
-            if has_index {
-                let delay_count = retained_block_count.min(MAX_FEED_DELAY_BLOCK_COUNT);
-                let mut progress = self.index_progress.lock();
-                max_height = max_height.min(progress.advance_to(get_height_below(delay_count)));
-            }
-            let mut failure_count = self.prune_failure_count.lock();
+            let unreadable = &mut self.unreadable_blocks.lock();
             let (batch, deletion_count) =
-                match writer.build_prune_batch(&self.opener.config, max_height, *failure_count) {
+                match writer.build_prune_batch(&self.opener.config, max_height, unreadable) {
                     // Nothing was written, so the writer stays usable.
-                    Err(error @ StorageError::Io(_)) => {
-                        *failure_count += 1;
-                        return Ok(Err(error));
-                    }
+                    Err(error @ StorageError::Io(_)) => return Ok(Err(error)),
                     result => result?,
                 };
             batch.commit()?;
-            *failure_count = 0;
             self.reclamation.lock().add_deletions(deletion_count);
             Ok(Ok(()))
         })?
+    }
+
+    /// Returns a block that [`Self::prune_history`] has failed to read, and that a peer should supply.
+    pub fn take_unreadable_height(&self) -> Option<Height> {
+        self.unreadable_blocks.lock().unreported_height.take()
     }
 
     /// Starts to free the space of pruned objects, if `free_bytes` is low and a pass is due.
@@ -140,7 +184,7 @@ impl Writer {
         &self,
         config: &ChainConfig,
         max_height: Height,
-        failure_count: u32,
+        unreadable: &mut UnreadableBlocks,
     ) -> Result<(OwnedWriteBatch, usize)> {
         let (reader, tables) = (self.create_reader(), &self.tables);
         let old_height = reader.get_pruned_height()?;
@@ -152,12 +196,8 @@ impl Writer {
             )
             .max(old_height);
         let mut batch = tables.engine.batch();
-        let pruned_height = store_failed_indexes(
-            &mut batch,
-            &reader,
-            old_height + 1..=max_height,
-            failure_count,
-        )?;
+        let pruned_height =
+            store_failed_indexes(&mut batch, &reader, old_height + 1..=max_height, unreadable)?;
         let record_count = batch.len();
         // Blocks that are at most this far apart can reference the same bundle.
         let lane = &config.lane;
@@ -179,13 +219,15 @@ impl Writer {
             Prefix::PruneCursor,
             end_slot,
             list_eb_keys,
+            unreadable,
         )?;
         remove_objects(
             &mut batch,
             &reader,
             Prefix::BodyPruneCursor,
             end_slot.min(body_end_slot),
-            |_, block| Ok(vec![ObjectKey::Body(block.hash)]),
+            list_body_key,
+            unreadable,
         )?;
         // The other two items are the cursors.
         let deletion_count = batch.len() - record_count - 2;
@@ -196,7 +238,43 @@ impl Writer {
         );
         Ok((batch, deletion_count))
     }
+
+    /// Stores the script outcomes of the block `hash`, whose objects have just been written, if it is
+    /// confirmed. It deletes those objects again if pruning has passed them.
+    pub fn complete_fetched_block(&self, hash: &BlockHash) -> Result<()> {
+        match self.build_completion_batch(hash) {
+            Err(StorageError::Io(error)) => {
+                tracing::warn!(%error, %hash, "cannot read a fetched block")
+            }
+            batch => batch?.commit()?,
+        }
+        Ok(())
+    }
+
+    fn build_completion_batch(&self, hash: &BlockHash) -> Result<OwnedWriteBatch> {
+        let (reader, tables) = (self.create_reader(), &self.tables);
+        let mut batch = tables.engine.batch();
+        let height = reader.get_block_height(hash)?;
+        let Some(height) = height.filter(|height| !self.history_gap.contains(*height)) else {
+            return Ok(batch);
+        };
+        let record = reader.require_block(height)?;
+        complete_record(&mut batch, &reader, record.clone())?;
+        for (cursor, list_keys) in [
+            (Prefix::PruneCursor, list_eb_keys as ListKeys),
+            (Prefix::BodyPruneCursor, list_body_key),
+        ] {
+            if reader.get_value(&tables.chain, cursor.to_key())? > Some(height) {
+                for key in list_keys(&reader, &record.block)? {
+                    batch.remove(&tables.objects, codec::encode(&key));
+                }
+            }
+        }
+        Ok(batch)
+    }
 }
+
+type ListKeys = fn(&Reader, &ConfirmedBlock) -> Result<Vec<ObjectKey>>;
 
 /// Removes the objects of the blocks from the height that `cursor` stores up to `end_slot`.
 fn remove_objects(
@@ -204,7 +282,8 @@ fn remove_objects(
     reader: &Reader,
     cursor: Prefix,
     end_slot: Slot,
-    list_keys: fn(&Reader, &ConfirmedBlock) -> Result<Vec<ObjectKey>>,
+    list_keys: ListKeys,
+    unreadable: &mut UnreadableBlocks,
 ) -> Result<()> {
     let (tables, max_length) = (&reader.tables, batch.len() + MAX_DELETION_COUNT);
     let mut height = reader
@@ -214,13 +293,25 @@ fn remove_objects(
         && let record = reader.require_block(height)?
         && record.slot() < end_slot
     {
-        for key in list_keys(reader, &record.block)? {
+        let keys = match list_keys(reader, &record.block) {
+            Err(StorageError::Io(_)) if unreadable.request_retry(height) => break,
+            Err(StorageError::Io(error)) => {
+                tracing::warn!(%error, height, "keeping the bundles of an unreadable manifest");
+                Vec::new()
+            }
+            keys => keys?,
+        };
+        for key in keys {
             batch.remove(&tables.objects, codec::encode(&key));
         }
         height += 1;
     }
     batch.insert(&tables.chain, cursor.to_key(), codec::encode(&height));
     Ok(())
+}
+
+fn list_body_key(_: &Reader, block: &ConfirmedBlock) -> Result<Vec<ObjectKey>> {
+    Ok(vec![ObjectKey::Body(block.hash)])
 }
 
 fn list_eb_keys(reader: &Reader, block: &ConfirmedBlock) -> Result<Vec<ObjectKey>> {

@@ -101,14 +101,6 @@ impl Reader {
         self.get_value(&self.tables.chain, Prefix::BlockHeight.join(hash))
     }
 
-    /// Returns the ids of the transactions that the confirmed block at `height` applies, in ledger order.
-    pub fn get_transaction_ids(&self, height: Height) -> Result<Option<Vec<TransactionId>>> {
-        self.get_value(
-            &self.tables.objects,
-            Prefix::TransactionIds.join_number(height),
-        )
-    }
-
     /// Returns the position of a confirmed transaction.
     pub fn get_transaction_location(
         &self,
@@ -142,12 +134,9 @@ impl Reader {
         Ok(entry.transpose()?.map(|(_, certificate)| certificate))
     }
 
-    /// Returns a stake snapshot that a confirmed block has used or taken.
+    /// Returns a stake snapshot that a confirmed block has used or taken, unless it is damaged.
     pub fn get_stake_snapshot(&self, snapshot_index: u64) -> Result<Option<StakeSnapshot>> {
-        self.get_value(
-            &self.tables.objects,
-            Prefix::Stake.join_number(snapshot_index),
-        )
+        self.get_replaceable_value(Prefix::Stake.join_number(snapshot_index))
     }
 
     /// Returns the confirmed blocks that the indexes of transactions and spends lack.
@@ -181,10 +170,30 @@ impl Reader {
         keyspace: &Keyspace,
         key: impl AsRef<[u8]>,
     ) -> Result<Option<T>> {
-        let decode_value =
-            |bytes: Option<Slice>| Ok(bytes.as_deref().map(codec::decode).transpose()?);
-        self.corruption
-            .observe(self.get_bytes(keyspace, key).and_then(decode_value))
+        self.corruption.observe(self.read_value(keyspace, key))
+    }
+
+    /// Reads a value of `objects` whose damage does not make the store corrupt, and returns `None` then.
+    pub(crate) fn get_replaceable_value<T: for<'b> Decode<'b, ()>>(
+        &self,
+        key: Vec<u8>,
+    ) -> Result<Option<T>> {
+        match self.read_value(&self.tables.objects, &key) {
+            Err(StorageError::Corrupt(cause)) => {
+                tracing::warn!(?key, cause, "cannot read a stored value");
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+
+    fn read_value<T: for<'b> Decode<'b, ()>>(
+        &self,
+        keyspace: &Keyspace,
+        key: impl AsRef<[u8]>,
+    ) -> Result<Option<T>> {
+        let bytes = self.get_bytes(keyspace, key)?;
+        Ok(bytes.as_deref().map(codec::decode).transpose()?)
     }
 
     /// Iterates in key order over the entries whose keys start with `prefix`.

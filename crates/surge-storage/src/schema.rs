@@ -15,6 +15,7 @@ use surge_protocol::{ConfirmedBlock, ObjectKey, SignedKind};
 use crate::engine::{Engine, LEVEL_0_TABLE_COUNT, MEMTABLE_BYTES, repair_compaction};
 use crate::error::Result;
 use crate::locations::LocationIndex;
+use crate::transaction_ids::RebuiltIds;
 
 /// Size of the store's block cache. Most misses cost only a read from the kernel's page cache.
 const CACHE_BYTES: u64 = 4 << 20;
@@ -239,6 +240,7 @@ pub struct Tables {
     /// The index of confirmed blocks.
     pub chain: Keyspace,
     pub locations: LocationIndex,
+    pub rebuilt_ids: RebuiltIds,
     /// Height range, shard and height to the inputs that the block spends.
     pub spenders: Keyspace,
     /// The state at the confirmed block.
@@ -249,10 +251,15 @@ pub struct Tables {
 }
 
 impl Tables {
-    /// See [`repair_compaction`]. It drops damaged objects, which the node fetches again.
+    /// See [`repair_compaction`]. It drops damaged objects, which the node fetches again, and the
+    /// values that a [`Reader`](crate::Reader) rebuilds or can do without.
     pub fn repair_compaction(store_path: &Path) -> Result<()> {
         repair_compaction(&store_path.join("tables"), |name, key| {
-            name == "objects" && codec::decode::<ObjectKey>(key).is_ok()
+            let prefixes = [Prefix::TransactionIds, Prefix::SpentOutputs, Prefix::Stake];
+            let has_prefix = prefixes
+                .iter()
+                .any(|prefix| key.starts_with(&prefix.to_key()));
+            name == "objects" && (has_prefix || codec::decode::<ObjectKey>(key).is_ok())
         })
     }
 
@@ -263,6 +270,7 @@ impl Tables {
             objects: engine.keyspace("objects", create_blob_options)?,
             chain: engine.keyspace("chain", create_options)?,
             locations: LocationIndex::default(),
+            rebuilt_ids: RebuiltIds::default(),
             store_path: store_path.into(),
             spenders: engine.keyspace("spenders", create_spender_options)?,
             ledger: engine.keyspace("ledger", create_blob_options)?,

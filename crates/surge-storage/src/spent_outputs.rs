@@ -87,7 +87,7 @@ impl Database {
             return Ok(None);
         };
         let shard: Option<Shard> =
-            reader.get_value(&reader.tables.objects, get_key(spender.height, reference))?;
+            reader.get_replaceable_value(get_key(spender.height, reference))?;
         let entry = shard
             .into_iter()
             .flatten()

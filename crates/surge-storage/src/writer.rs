@@ -19,6 +19,7 @@ use crate::outputs::{OutputStore, store_delta};
 use crate::reader::{CorruptionFlag, Reader};
 use crate::replica::{LocalChange, Replica};
 use crate::schema::{Prefix, Tables, get_header_key, get_signed_key};
+use crate::transaction_ids::store_rebuilt_ids;
 
 /// The only mutator of the store. After any error, drop it and recover another from the disk.
 pub struct Writer {
@@ -74,12 +75,22 @@ impl Writer {
             self.outputs
                 .commit_replacement(&self.create_reader(), &block)?;
         }
+        for record in records {
+            if let Record::Object {
+                object: Object::Body(hash, _),
+                expiry_slot: NO_EXPIRY_SLOT,
+            } = record
+            {
+                self.complete_fetched_block(hash)?;
+            }
+        }
         let mut keyspaces = self.tables.all().into_iter();
         keyspaces.try_for_each(|keyspace| self.tables.engine.maintain_keyspace(keyspace))
     }
 
     /// Makes every write durable, first in the store and then in `replica`.
     pub fn sync(&mut self, replica: &Replica) -> Result<()> {
+        store_rebuilt_ids(&self.tables)?;
         self.tables.engine.sync_journal()?;
         // Reopening rebuilds a corrupt replica, so its errors must not condemn the store.
         replica.write(&self.local_changes).map_err(|error| {

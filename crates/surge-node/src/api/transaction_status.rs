@@ -137,7 +137,8 @@ impl Chain<'_> {
     }
 
     /// Returns whether a transaction failed, in a block whose record has no `failed_indexes`.
-    /// Without its bytes, only its output 0 proves that the outputs of its body exist.
+    /// Without its bytes, only two outputs prove a success, because a collateral return can have any
+    /// index. Otherwise it requests the block, whose outcomes the store then records.
     fn derive_failure(
         &self,
         id: &TransactionId,
@@ -146,9 +147,14 @@ impl Chain<'_> {
         if let Ok(transaction) = self.get_transaction_at(location) {
             return Ok(Some(!transaction.is_valid()));
         }
-        let reference = id.get_output_reference(0);
-        let has_output = self.view.confirmed.ledger.get_output(&reference).is_some()
-            || self.store.is_spent(&reference, location.height)?;
-        Ok(has_output.then_some(false))
+        for reference in [0, 1].map(|index| id.get_output_reference(index)) {
+            if self.view.confirmed.ledger.get_output(&reference).is_none()
+                && !self.store.is_spent(&reference, location.height)?
+            {
+                self.state.damaged_height.send_replace(location.height);
+                return Ok(None);
+            }
+        }
+        Ok(Some(false))
     }
 }

@@ -87,6 +87,9 @@ pub async fn prune_history(shared: Arc<Shared>, retained_block_count: u64) {
         {
             tracing::warn!(%error, "cannot prune the history");
         }
+        if let Some(height) = shared.database.take_unreadable_height() {
+            shared.send_event(Event::BlockDamaged(height));
+        }
         tokio::time::sleep(PRUNE_INTERVAL).await;
     }
 }

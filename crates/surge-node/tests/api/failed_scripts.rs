@@ -1,5 +1,6 @@
 //! A transaction whose script failed never reads as a success.
 
+use surge_crypto::codec;
 use surge_ledger::{
     Address, Credential, Datum, ExUnits, Language, Output, RedeemerPointer, RedeemerTag, Script,
     TEST_NETWORK_ID, TransactionBuilder, WriteSetForm, WriteSetSegment, encode_write_set,
@@ -7,6 +8,7 @@ use surge_ledger::{
 };
 use surge_plutus::Expression;
 use surge_protocol::{BlockData, testing::create_snapshot_import};
+use surge_storage::BlockRecord;
 
 use super::events::EventReader;
 use super::feed::connect_feed;
@@ -194,10 +196,10 @@ async fn a_failed_script_in_the_store_of_an_earlier_release_is_never_confirmed()
             "a67e4432aeddbc098928759ce7b791a7315555a80468d545d419954f8cb59956",
             "failed",
         ),
-        // The same in a pruned block, and a payment there whose output is spent.
+        // The same in a pruned block, with one output each, and a payment there with two.
         (
             "f2e74ffe896660f87dcdd12c3be9ac5b5747fa8cda82d6801a993d7c4623e49c",
-            "confirmed",
+            "unavailable",
         ),
         (
             "089d3a82116911fa3c15557344e3c43a0bd521d234e83ed9cfaf2db22444762e",
@@ -232,4 +234,56 @@ async fn a_failed_script_has_only_collateral_inputs_and_is_no_run_of_its_script(
     let inputs = description["inputs"].as_array().unwrap().iter();
     let roles = Vec::from_iter(inputs.map(|input| &input["collateral"]));
     assert_eq!(json!([runs, roles]), json!([[], [true]]));
+}
+
+/// Commit 2b63fc7 confirmed and pruned this spend of a failing script. Its body has no output, so its
+/// collateral return is output 0.
+#[tokio::test]
+async fn a_pruned_failed_script_without_outputs_is_never_confirmed() {
+    let id = "9288145015fbed1ad483cbc2f74b7286248de01811dfb9742111f86c7442aac4";
+    let archive = include_bytes!("../released/2b63fc7-failed-without-outputs.tar.zst");
+    let (network, directory) = unpack_node(archive);
+    let fixture = Fixture::start_in_directory(network, ApiConfig::default(), directory).await;
+    let request = fixture.begin_request(Method::POST, "/v1/transactions/status");
+    let (status_code, reports) = send_request(request.json(&json!({"ids": [id]}))).await;
+    assert_eq!(status_code, 200);
+    assert_ne!(
+        reports[0]["status"], "confirmed",
+        "a failed script is reported as confirmed"
+    );
+}
+
+/// The collateral return of a body without outputs is output 0, like the only output of a payment.
+#[tokio::test]
+async fn failed_script_without_outputs_that_an_earlier_release_pruned_is_not_confirmed() {
+    let mut fixture = Fixture::start().await;
+    let builder = fixture.begin_failed_spend(|_, wallet_address| wallet_address);
+    let built = builder.build_with_fee(20_000_000, &[&fixture.network.wallet_key]);
+    let failed = surge_ledger::verify_transaction(&built.bytes).unwrap();
+    fixture.include_transactions(&[&failed]);
+    fixture.confirm_blocks(1);
+    let block = fixture.view.confirmed.clone();
+    let body = Object::Body(block.hash, block.body.clone());
+    fixture.prune_all_blocks().await;
+    assert_eq!(fixture.get_report(&failed).await["status"], "failed");
+    fixture.database.close();
+    {
+        // The record of block 2, as a release without the status `failed` wrote it.
+        let path = fixture._directory.path().join("store/tables");
+        let engine = fjall::Database::builder(path).open().unwrap();
+        let chain = engine.keyspace("chain", Default::default).unwrap();
+        let key = [&[0][..], &2u64.to_be_bytes()].concat();
+        let mut record: BlockRecord = codec::decode(&chain.get(&key).unwrap().unwrap()).unwrap();
+        record.failed_indexes = None;
+        chain.insert(key, codec::encode(&record)).unwrap();
+    }
+    let fixture =
+        Fixture::start_in_directory(fixture.network, ApiConfig::default(), fixture._directory)
+            .await;
+    let path = format!("/v1/transactions/{}", failed.id());
+    assert_eq!(fixture.get_status_code(&path).await, 503);
+
+    assert_eq!(*fixture.state.watch_damaged_heights().borrow(), 2);
+    fixture.write_object(body);
+    assert_eq!(fixture.get_report(&failed).await["status"], "failed");
 }

@@ -2,9 +2,6 @@
 
 use surge_protocol::{BlockData, testing::create_snapshot_import};
 
-use surge_crypto::codec;
-use surge_storage::BlockRecord;
-
 use super::*;
 
 #[tokio::test]
@@ -38,24 +35,6 @@ async fn a_pruned_node_describes_a_retained_block_that_a_snapshot_skipped() {
     assert_eq!(
         status_code, 200,
         "status code of a retained transaction is {status_code}"
-    );
-}
-
-/// Commit 2b63fc7 confirmed and pruned this spend of a failing script. Its body has no output, so its
-/// collateral return is output 0.
-#[tokio::test]
-#[should_panic(expected = "a failed script is reported as confirmed")]
-async fn a_pruned_failed_script_without_outputs_is_never_confirmed() {
-    let id = "9288145015fbed1ad483cbc2f74b7286248de01811dfb9742111f86c7442aac4";
-    let archive = include_bytes!("../released/2b63fc7-failed-without-outputs.tar.zst");
-    let (network, directory) = failed_scripts::unpack_node(archive);
-    let fixture = Fixture::start_in_directory(network, ApiConfig::default(), directory).await;
-    let request = fixture.begin_request(Method::POST, "/v1/transactions/status");
-    let (status_code, reports) = send_request(request.json(&json!({"ids": [id]}))).await;
-    assert_eq!(status_code, 200);
-    assert_ne!(
-        reports[0]["status"], "confirmed",
-        "a failed script is reported as confirmed"
     );
 }
 
@@ -149,39 +128,6 @@ async fn a_wrong_pruned_block_in_an_index_without_hashes_keeps_the_history_below
         fixture.get_status_code(&path).await,
         410,
         "the history below the wrong block is gone"
-    );
-}
-
-/// The collateral return of a body without outputs is output 0, like the only output of a payment.
-#[tokio::test]
-#[should_panic(expected = "a failed script is reported as confirmed")]
-async fn failed_script_without_outputs_that_an_earlier_release_pruned_is_not_confirmed() {
-    let mut fixture = Fixture::start().await;
-    let builder = fixture.begin_failed_spend(|_, wallet_address| wallet_address);
-    let built = builder.build_with_fee(20_000_000, &[&fixture.network.wallet_key]);
-    let failed = surge_ledger::verify_transaction(&built.bytes).unwrap();
-    fixture.include_transactions(&[&failed]);
-    fixture.confirm_blocks(1);
-    fixture.prune_all_blocks().await;
-    assert_eq!(fixture.get_report(&failed).await["status"], "failed");
-    fixture.database.close();
-    {
-        // The record of block 2, as a release without the status `failed` wrote it.
-        let path = fixture._directory.path().join("store/tables");
-        let engine = fjall::Database::builder(path).open().unwrap();
-        let chain = engine.keyspace("chain", Default::default).unwrap();
-        let key = [&[0][..], &2u64.to_be_bytes()].concat();
-        let mut record: BlockRecord = codec::decode(&chain.get(&key).unwrap().unwrap()).unwrap();
-        record.failed_indexes = None;
-        chain.insert(key, codec::encode(&record)).unwrap();
-    }
-    let fixture =
-        Fixture::start_in_directory(fixture.network, ApiConfig::default(), fixture._directory)
-            .await;
-    let report = fixture.get_report(&failed).await;
-    assert_ne!(
-        report["status"], "confirmed",
-        "a failed script is reported as confirmed"
     );
 }
 

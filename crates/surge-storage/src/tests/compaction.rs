@@ -84,7 +84,7 @@ fn compaction_resumes_without_a_damaged_body_or_obsolete_value() {
 #[test]
 fn compaction_of_another_damaged_value_sets_the_store_aside() {
     let mut fixture = Fixture::new();
-    let get_key = |index| Prefix::TransactionIds.join_number(u64::from(index) + 1);
+    let get_key = |index| Prefix::Delta.join_number(u64::from(index) + 1);
     prepare_failing_compaction(&fixture, get_key, 0);
     assert!(matches!(
         fail_repeatedly(&fixture),
@@ -122,4 +122,57 @@ fn damage_that_a_reclamation_finds_is_repaired() {
     fail_repeatedly(&fixture).unwrap();
     let reader = fixture.database.read().unwrap();
     reader.tables.objects.major_compact().unwrap();
+}
+
+#[test]
+fn damaged_list_of_ids_is_rebuilt() {
+    for (is_pruned, is_compacted) in itertools::iproduct!([true, false], [true, false]) {
+        let mut fixture = Fixture::new();
+        let payments = fixture.create_payments(0..40);
+        fixture.confirm_endorser_block(&payments[..38], &payments[38..]);
+        fixture.confirm_transactions(10_000, &[]);
+        if is_pruned {
+            fixture.wait_for_outputs();
+            fixture.database.prune_history(0).unwrap();
+        }
+        fixture.flush_tables();
+        let ids = Vec::from_iter(payments.iter().map(|payment| payment.id()));
+        let path = get_objects_path(&fixture);
+        damage_content(&path.join("blobs"), &codec::encode(&ids));
+        fixture.restart();
+        if is_compacted {
+            std::fs::File::create(path.join("repair")).unwrap();
+            fail_repeatedly(&fixture).unwrap();
+        }
+        let actual = fixture.database.read().unwrap().get_transaction_ids(2);
+        assert_eq!(actual.unwrap().as_ref(), Some(&ids));
+
+        fixture.confirm_transactions(0, &[]);
+        assert_eq!(fixture.restart().confirmed.height, 4);
+        let objects = fixture.database.read().unwrap().tables.objects.clone();
+        let stored = objects.get(Prefix::TransactionIds.join_number(2));
+        assert_eq!(stored.unwrap().unwrap(), codec::encode(&ids));
+    }
+}
+
+fn get_objects_path(fixture: &Fixture) -> PathBuf {
+    let reader = fixture.database.read().unwrap();
+    reader.tables.objects.path().into()
+}
+
+#[test]
+fn damaged_spent_outputs_or_unused_stake_snapshot_do_not_set_the_store_aside() {
+    let key_functions: [fn(u8) -> Vec<u8>; 2] = [
+        |index| Prefix::SpentOutputs.join_number(index.into()),
+        |index| Prefix::Stake.join_number(u64::from(index) + 100),
+    ];
+    for get_key in key_functions {
+        let mut fixture = Fixture::new();
+        fixture.confirm_transactions(0, &[]);
+        prepare_failing_compaction(&fixture, get_key, 0);
+        let snapshot = fixture.database.read().unwrap().get_stake_snapshot(100);
+        assert!(snapshot.unwrap().is_none());
+        fail_repeatedly(&fixture).unwrap();
+        assert_eq!(fixture.restart().confirmed.height, 1);
+    }
 }

@@ -65,14 +65,14 @@ fn backup_of_an_earlier_release_that_lacks_a_history_posting_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the index lost the intact batches of pruned blocks")]
 fn flipped_bit_in_the_history_journal_of_a_pruned_node_loses_no_later_batch() {
     let mut fixture = Fixture::new();
-    drop(create_history_index(&mut fixture));
+    let index = create_history_index(&mut fixture);
     for _ in 0..2 {
         fixture.confirm_transactions(0, &[]);
         fixture.database.prune_history(1).unwrap();
     }
+    drop(index);
     let get_indexed_height = || {
         let index = fixture.database.open_history_index(None).unwrap();
         index.get_range().unwrap().map(|range| range.height)

@@ -1,5 +1,7 @@
 //! Pruning of a block without stored script outcomes whose bundle cannot be read.
 
+use surge_protocol::{NO_EXPIRY_SLOT, ObjectKey};
+
 use super::*;
 
 /// Returns a store whose block 2 lacks `failed_indexes`, and the blob file with its bundles.
@@ -53,19 +55,77 @@ fn unreadable_bundle_delays_pruning_and_does_not_fail_the_writer() {
     }
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn block_with_a_damaged_bundle_is_not_pruned_without_its_script_outcomes() {
+    let (fixture, blob_path) = create_legacy_store();
+    let payment = fixture.network.create_payment(0);
+    damage_content(blob_path.parent().unwrap(), payment.bytes());
+    fixture.database.prune_history(1).unwrap();
+    assert!(
+        fixture.get_pruned_height() < 2 || get_failed_indexes(&fixture).is_some(),
+        "a block was pruned without its script outcomes"
+    );
+    assert_eq!(fixture.database.take_unreadable_height(), Some(2));
+}
 
-    #[test]
-    #[should_panic(expected = "a block was pruned without its script outcomes")]
-    fn block_with_a_damaged_bundle_is_not_pruned_without_its_script_outcomes() {
-        let (fixture, blob_path) = create_legacy_store();
-        let payment = fixture.network.create_payment(0);
-        damage_content(blob_path.parent().unwrap(), payment.bytes());
-        fixture.database.prune_history(1).unwrap();
-        assert!(
-            fixture.get_pruned_height() < 2 || get_failed_indexes(&fixture).is_some(),
-            "a block was pruned without its script outcomes"
-        );
-    }
+/// Returns the objects of block 2.
+fn read_objects(fixture: &Fixture) -> Vec<Object> {
+    let reader = fixture.database.read().unwrap();
+    let block = reader.require_block(2).unwrap().block;
+    let get_object = |key| reader.get_object(&key).unwrap().unwrap();
+    let Object::Manifest(manifest) = get_object(ObjectKey::Manifest(block.endorser_blocks[0].hash))
+    else {
+        unreachable!()
+    };
+    let keys = ObjectKey::iter_endorser_block(&manifest).chain([ObjectKey::Body(block.hash)]);
+    keys.map(get_object).collect()
+}
+
+#[test]
+fn pruned_block_that_a_peer_supplies_leaves_only_its_script_outcomes() {
+    let (mut fixture, blob_path) = create_legacy_store();
+    let objects = read_objects(&fixture);
+    let payment = fixture.network.create_payment(0);
+    damage_content(blob_path.parent().unwrap(), payment.bytes());
+    fixture.restart();
+    fixture.confirm_transactions(10_000, &[]);
+    (0..10).for_each(|_| fixture.database.prune_history(0).unwrap());
+    assert_eq!(fixture.get_pruned_height(), 4);
+    assert_eq!(get_failed_indexes(&fixture), None);
+
+    let bundle_key = objects[0].key();
+    let records = objects.into_iter().map(|object| Record::Object {
+        object,
+        expiry_slot: NO_EXPIRY_SLOT,
+    });
+    fixture.write_durably(&Vec::from_iter(records));
+    assert_eq!(get_failed_indexes(&fixture), Some(Vec::new()));
+    let bundle = fixture.database.read().unwrap().get_object(&bundle_key);
+    assert!(bundle.unwrap().is_none());
+}
+
+#[test]
+fn unreadable_manifest_only_delays_pruning() {
+    let mut fixture = Fixture::new();
+    fixture.flush_tables();
+    let payments = fixture.create_payments(0..2);
+    let unreadable = fixture.confirm_endorser_block(&payments[..1], &[]);
+    let objects = fixture.database.read().unwrap().tables.objects.clone();
+    // Only a large value goes to a blob file.
+    let key = surge_crypto::codec::encode(&ObjectKey::Manifest(unreadable.manifest.hash()));
+    objects.insert(key, [0; 2_000]).unwrap();
+    fixture.flush_tables();
+    let blob_directory = objects.path().join("blobs");
+    let blob_path = blob_directory.join(list_files(&blob_directory).pop().unwrap());
+    drop(objects);
+    let later = fixture.confirm_endorser_block(&payments[1..], &[]);
+    fixture.confirm_transactions(10_000, &[]);
+    fixture.restart();
+    std::fs::remove_file(&blob_path).unwrap();
+    std::os::unix::fs::symlink(&blob_path, &blob_path).unwrap();
+
+    (0..10).for_each(|_| drop(fixture.database.prune_history(0)));
+    let key = ObjectKey::Manifest(later.manifest.hash());
+    let manifest = fixture.database.read().unwrap().get_object(&key);
+    assert!(manifest.unwrap().is_none());
 }
