@@ -33,8 +33,9 @@ impl ProtocolVersion {
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
+    pub const V4: Self = Self(4);
     /// The newest version that this software implements. A new genesis starts at it.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 
     /// Iterates over the versions that this software implements, oldest first.
     pub fn iter_supported() -> impl DoubleEndedIterator<Item = Self> {
@@ -42,7 +43,7 @@ impl ProtocolVersion {
     }
 
     /// Returns the result of the newest version under which the decoder `attempt` succeeds, or else
-    /// the error under the newest version. Versions 2 and 3 have the same decoding rules.
+    /// the error under the newest version. Versions 2 to 4 have the same decoding rules.
     pub(crate) fn try_each<T, E>(attempt: impl Fn(Self) -> Result<T, E>) -> Result<T, E> {
         attempt(Self::LATEST).or_else(|error| attempt(Self::V1).or(Err(error)))
     }
