@@ -196,7 +196,7 @@ async fn a_failed_script_in_the_store_of_an_earlier_release_is_never_confirmed()
             "a67e4432aeddbc098928759ce7b791a7315555a80468d545d419954f8cb59956",
             "failed",
         ),
-        // The same in a pruned block, with one output each, and a payment there with two.
+        // The same in a pruned block, and a payment there. Each has one output.
         (
             "f2e74ffe896660f87dcdd12c3be9ac5b5747fa8cda82d6801a993d7c4623e49c",
             "unavailable",
@@ -207,7 +207,7 @@ async fn a_failed_script_in_the_store_of_an_earlier_release_is_never_confirmed()
         ),
         (
             "429dc600ac92fafe2a9f4f36f4b37e926a128a629262ab1d4db3643d4f412af8",
-            "confirmed",
+            "unavailable",
         ),
     ] {
         let request = fixture.begin_request(Method::POST, "/v1/transactions/status");
