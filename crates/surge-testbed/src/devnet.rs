@@ -1,7 +1,7 @@
 //! A local network for development: equal stake, fresh keys and a funded faucet.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
+    net::{Ipv4Addr, SocketAddr},
     num::NonZeroU16,
     path::{Path, PathBuf},
     time::Duration,
@@ -217,8 +217,7 @@ fn allocate_consecutive_endpoints(first_port: u16, node_count: usize) -> Result<
     );
     let allocate_endpoint = |port| {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-        TcpListener::bind(address)
-            .and_then(|_| UdpSocket::bind(address))
+        process::probe_port(address)
             .with_context(|| format!("cannot bind port {port}; choose another --first-port"))?;
         Ok(Endpoint { address, region: 0 })
     };

@@ -97,7 +97,8 @@ fn first_port_sets_the_ports_and_must_be_free() {
             .run(&format!("devnet --dir net {options}"), 2)
             .contains(&expected_message)
     );
-    drop(listener);
+    // Unlike closing it, this also ends the copy in a child process that another test is starting.
+    rustix::net::shutdown(listener, rustix::net::Shutdown::Both).unwrap();
     let (devnet, nodes) = start_devnet(&workspace, &options);
     for (node, endpoint) in nodes.iter().zip(&endpoints) {
         assert_eq!(node["api_url"], endpoint.api_url());

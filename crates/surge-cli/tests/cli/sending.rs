@@ -1,6 +1,7 @@
 //! What the exit status of a command that sends a transaction means.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -11,6 +12,12 @@ use surge_ledger::compute_transaction_id;
 use crate::stub_node::{Response, SUBMIT_PATH, create_status, start_stub_node};
 use crate::stub_wallet::{ADA, StubWallet};
 use crate::support::Workspace;
+
+/// The probe is a shared lock, so that its copy in a starting child process fails no later probe.
+fn is_locked(path: &Path) -> bool {
+    let file = std::fs::File::open(path).unwrap();
+    file.try_lock_shared().is_err()
+}
 
 #[test]
 fn equal_payments_in_one_slot_are_distinct_transactions() {
@@ -27,7 +34,7 @@ fn a_command_locks_the_wallet_from_the_listing_until_the_admission() {
     let states = Arc::new(Mutex::new(Vec::new()));
     let recorded_states = states.clone();
     let url = wallet.start_node(&[100 * ADA], move |request| {
-        let is_locked = std::fs::File::open(&key_path).unwrap().try_lock().is_err();
+        let is_locked = is_locked(&key_path);
         let route = ["addresses", "submit", "transactions"]
             .into_iter()
             .find(|route| request.path.contains(route));
@@ -126,8 +133,7 @@ fn a_node_that_has_not_answered_does_not_keep_the_wallet_locked() {
     let wallet = StubWallet::new();
     let key_path = wallet.workspace.get_path("wallet.skey");
     let url = wallet.start_node(&[100 * ADA], move |request| {
-        let is_locked = || std::fs::File::open(&key_path).unwrap().try_lock().is_err();
-        match request.path == "/v1/parameters" && is_locked() {
+        match request.path == "/v1/parameters" && is_locked(&key_path) {
             true => Response::Disconnect,
             false => Response::Default,
         }

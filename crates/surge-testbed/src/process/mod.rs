@@ -18,6 +18,7 @@ pub use files::{
     write_json, write_transient_json,
 };
 pub use ports::allocate_loopback_endpoints;
+pub(crate) use ports::probe_port;
 pub use slow_disk::delay_sync;
 
 /// Starts to catch SIGINT and SIGTERM, and returns a future that ends at the first of them.

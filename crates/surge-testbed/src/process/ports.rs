@@ -1,12 +1,14 @@
 //! Finds free loopback ports for a network on one machine.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
+    io,
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
     ops::Range,
 };
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use tokio::net::TcpSocket;
 
 use super::Endpoint;
 
@@ -28,7 +30,7 @@ pub fn allocate_loopback_endpoints(regions: impl Iterator<Item = usize>) -> Resu
         .filter_map(reserve_block)
         .flatten()
         .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
-        .filter(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok());
+        .filter(|address| probe_port(*address).is_ok());
     let allocate_endpoint = |region| {
         let address = addresses
             .next()
@@ -43,4 +45,37 @@ fn reserve_block(first_port: u16) -> Option<Range<u16>> {
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, first_port)).ok()?;
     RESERVATIONS.lock().push(socket);
     Some(first_port + 1..first_port + BLOCK_PORT_COUNT)
+}
+
+/// Fails if a node could not bind `address` for both TCP and UDP.
+pub(crate) fn probe_port(address: SocketAddr) -> io::Result<()> {
+    bind_tcp_probe(address)?;
+    UdpSocket::bind(address).map(drop)
+}
+
+/// The socket does not listen. A child process that another thread is starting holds a copy until
+/// its `exec`, and a listening copy would keep the port in use.
+fn bind_tcp_probe(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn an_open_probe_does_not_block_a_listener_but_detects_one() {
+        let address = allocate_loopback_endpoints(0..1).unwrap()[0].address;
+        let _probe = bind_tcp_probe(address).unwrap();
+        let _listener = TcpListener::bind(address).unwrap();
+        assert_eq!(
+            probe_port(address).unwrap_err().kind(),
+            io::ErrorKind::AddrInUse
+        );
+    }
 }
