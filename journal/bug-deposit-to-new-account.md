@@ -7,10 +7,13 @@
 **Cause.** The feed's filter had the accounts as of the call, while one credited height covered all accounts. A deposit
 to an older account advanced that height past the new account's deposit.
 
-**Fix.** After every line of the feed, including the comments of an idle one, the ledger compares its accounts with the
-filter. If one is new, it discards the line and reopens the feed after the credited height. An account that is opened
-after the comparison cannot have a deposit in a block that had already arrived.
+**Fix.** The ledger reads the confirmed height, then its accounts, and then the feed up to that height. An account that
+is opened meanwhile cannot have a deposit in those blocks. It sends 10,000 addresses per request, because the clients
+tester, a model, showed that 40,000 base addresses got 413.
 
-**Cost.** One SQLite query per line, and a new connection per new account.
+A first version kept one stream, and reopened it at the first line after each new account. That tester opened 20 accounts
+per second beside 20,000 others, so every request was outdated by its first line, and nothing was credited for 60 s.
+
+**Cost.** The ledger sends all its addresses once per confirmation, and polls the status every second.
 
 **Test.** `tests/clients/test_deposits.py`.

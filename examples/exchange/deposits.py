@@ -2,11 +2,14 @@
 
 import sqlite3
 import threading
-import time
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
-from gateway import POLL_INTERVAL_S, Gateway
+from gateway import Gateway
+
+# Keeps a feed's filter well below the node's limit of 4 MiB per request.
+MAX_FILTER_ADDRESS_COUNT = 10_000
 
 # A quantity is text, because a token's balance can exceed SQLite's 64-bit integers.
 SCHEMA = """
@@ -41,24 +44,28 @@ class DepositLedger:
     def follow_chain(self) -> Iterator[int]:
         """Credits each further confirmed block that touches an account, and yields its height."""
         while True:
-            if addresses := self._select_column("SELECT address FROM accounts"):
-                yield from self._follow_accounts(addresses)
-            else:
-                time.sleep(POLL_INTERVAL_S)
+            next_height = (self._get_credited_height() or 0) + 1
+            confirmed_height = self.gateway.wait_for_confirmed_height(next_height)
+            blocks = self._read_deposits(range(next_height, confirmed_height + 1))
+            for height, transactions in sorted(blocks.items()):
+                self._credit_block(height, transactions)
+                yield height
+            if confirmed_height not in blocks:
+                self._credit_block(confirmed_height, [])
 
-    def _follow_accounts(self, addresses: list[str]) -> Iterator[int]:
-        """Ends at a new account, because the credited height covers all accounts.
+    def _read_deposits(self, heights: range) -> dict[int, list[Any]]:
+        """Returns the transactions that touch an account, by height.
 
-        An account that is opened after a block has arrived has no deposit up to that block.
+        `heights` are already confirmed, so an account that is opened meanwhile has no deposit there.
         """
-        next_height = (self._get_credited_height() or 0) + 1
-
-        def has_new_account() -> bool:
-            return self._select_column("SELECT count(*) FROM accounts") != [len(addresses)]
-
-        for block in self.gateway.stream_confirmed_blocks(addresses, next_height, has_new_account):
-            self._credit_block(block["height"], block["transactions"])
-            yield block["height"]
+        addresses = self._select_column("SELECT address FROM accounts")
+        blocks = defaultdict(list)
+        for start in range(0, len(addresses), MAX_FILTER_ADDRESS_COUNT):
+            subset = addresses[start : start + MAX_FILTER_ADDRESS_COUNT]
+            # A transaction may match several subsets, and has only the matching outputs in each.
+            for block in self.gateway.read_confirmed_blocks(subset, heights):
+                blocks[block["height"]].extend(block["transactions"])
+        return blocks
 
     def _select_column(self, query: str, *parameters: str) -> list[Any]:
         with self.lock:

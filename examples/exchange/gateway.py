@@ -1,8 +1,9 @@
 """One surge node: pycardano's own Blockfrost client, and the /v1 routes that it lacks."""
 
+import contextlib
 import json
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -12,6 +13,16 @@ import requests
 REQUEST_TIMEOUT_S = 30
 STATUS_TIMEOUT_S = 600
 POLL_INTERVAL_S = 1
+
+
+@contextlib.contextmanager
+def suppress_transient_errors() -> Iterator[None]:
+    """Suppresses a failed connection, and an error response with Retry-After."""
+    try:
+        yield
+    except requests.RequestException as error:
+        if error.response is not None and "Retry-After" not in error.response.headers:
+            raise
 
 
 @dataclass
@@ -73,37 +84,46 @@ class Gateway:
             time.sleep(POLL_INTERVAL_S)
         raise TimeoutError(f"{transaction_id} is not confirmed after {STATUS_TIMEOUT_S} s")
 
-    def stream_confirmed_blocks(
-        self,
-        addresses: list[str],
-        from_height: int,
-        should_stop: Callable[[], bool] = lambda: False,
-    ) -> Iterator[Any]:
-        """Yields each final block that touches `addresses`, and reconnects after a failure."""
-        while not should_stop():
-            try:
-                path = f"/v1/feed?confirmed=true&from_height={from_height}"
-                for event in self.read_events(path, addresses, should_stop):
-                    if event["type"] == "confirmation":
-                        from_height = event["height"] + 1
-                        yield event
-            except requests.RequestException as error:
-                if error.response is not None and "Retry-After" not in error.response.headers:
-                    raise
+    def wait_for_confirmed_height(self, min_height: int) -> int:
+        """Returns the confirmed height once it is at least `min_height`."""
+        while True:
+            with suppress_transient_errors():
+                height: int = self.get_json("/v1/status")["confirmed"]["height"]
+                if height >= min_height:
+                    return height
             time.sleep(POLL_INTERVAL_S)
 
-    def read_events(
-        self, path: str, addresses: list[str], should_stop: Callable[[], bool] = lambda: False
-    ) -> Iterator[Any]:
-        """Yields the server-sent events of the feed at `path`.
+    def read_confirmed_blocks(self, addresses: list[str], heights: range) -> Iterator[Any]:
+        """Yields the final blocks at `heights` that touch `addresses`. Reconnects after a failure."""
+        next_height = heights.start
+        while True:
+            with suppress_transient_errors():
+                path = f"/v1/feed?confirmed=true&from_height={next_height}"
+                for message in self._read_messages(path, addresses):
+                    event = json.loads(message.get(b"data", b"{}"))
+                    if event.get("type") == "confirmation" and event["height"] in heights:
+                        yield event
+                    confirmed_height = int(message.get(b"id", b"0").split(b"-")[0])
+                    next_height = max(next_height, confirmed_height + 1)
+                    if next_height >= heights.stop:
+                        return
+            time.sleep(POLL_INTERVAL_S)
 
-        It calls `should_stop` after each line arrives. An idle feed sends comment lines.
-        """
+    def read_events(self, path: str, addresses: list[str]) -> Iterator[Any]:
+        """Yields the server-sent events of the feed at `path`."""
+        for message in self._read_messages(path, addresses):
+            if b"data" in message:
+                yield json.loads(message[b"data"])
+
+    def _read_messages(self, path: str, addresses: list[str]) -> Iterator[dict[bytes, bytes]]:
         url, body = self.url + path, {"addresses": addresses}
         with requests.post(url, json=body, stream=True, timeout=REQUEST_TIMEOUT_S) as response:
             response.raise_for_status()
+            message = {}
             for line in response.iter_lines(chunk_size=None):
-                if should_stop():
-                    return
-                if line.startswith(b"data:"):
-                    yield json.loads(line.removeprefix(b"data:"))
+                if line:
+                    name, _, value = line.partition(b":")
+                    message[name] = value
+                else:
+                    yield message
+                    message = {}

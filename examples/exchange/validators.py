@@ -13,6 +13,8 @@ BLUEPRINT_PATH = Path(__file__).parent / "contracts/plutus.json"
 # Covers the minimum value of an output with tokens and a datum.
 DEPOSIT_LOVELACE = 2_000_000
 MERGED_OUTPUT_COUNT = 5
+# Covers a fee, and leaves change that serves as the next spend's collateral.
+MIN_FUNDING_LOVELACE = 10_000_000
 
 Datum = TypeVar("Datum", bound=cardano.PlutusData)
 
@@ -48,6 +50,10 @@ def list_datum_outputs(
     return outputs
 
 
+def has_only_lovelace(output: cardano.TransactionOutput) -> bool:
+    return not output.amount.multi_asset and output.datum is None and output.script is None
+
+
 class Validator:
     def __init__(self, gateway: Gateway, name: str) -> None:
         validators = json.loads(BLUEPRINT_PATH.read_bytes())["validators"]
@@ -78,13 +84,17 @@ class Validator:
     def begin_spend(self, wallet: Wallet, locked: cardano.UTxO) -> cardano.TransactionBuilder:
         builder = cardano.TransactionBuilder(self.gateway.context)
         # Anyone can send the wallet outputs, so it spends the one with the most lovelace per byte.
-        # It merges a few without assets, because small outputs are no usable collateral.
+        # While that is too small for collateral, it merges a few that hold nothing but lovelace.
         outputs = sorted(
             self.gateway.list_spendable_outputs(wallet.address),
             key=lambda entry: entry.output.amount.coin / len(entry.output.to_cbor()),
         )
-        for rank, entry in enumerate(reversed(outputs)):
-            if rank == 0 or (rank < MERGED_OUTPUT_COUNT and not entry.output.amount.multi_asset):
+        for entry in reversed(outputs):
+            lovelace = sum(selected.output.amount.coin for selected in builder.inputs)
+            may_merge = (
+                lovelace < MIN_FUNDING_LOVELACE and len(builder.inputs) < MERGED_OUTPUT_COUNT
+            )
+            if not builder.inputs or (may_merge and has_only_lovelace(entry.output)):
                 builder.add_input(entry)
             else:
                 builder.potential_inputs.append(entry)

@@ -94,8 +94,7 @@ def test_settles_despite_unsolicited_outputs(devnet):
     exchange.market.place_order(exchange.trader, 10, 5 * ADA)
     batcher = Batcher(exchange.batcher, exchange.pool, [devnet.urls[0]])
     assert batcher.settle_next_batch(TIMEOUT_S)
-    # Four small outputs are merged into the change, so that the wallet keeps a usable collateral.
-    assert len(gateway.list_spendable_outputs(address)) == 8
+    assert len(gateway.list_spendable_outputs(address)) == 12
 
 
 def test_leaves_a_gateway_that_answers_503_to_submissions(devnet, monkeypatch):

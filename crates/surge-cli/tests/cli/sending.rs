@@ -155,3 +155,13 @@ fn the_payment_key_may_be_a_named_pipe() {
     std::fs::write(pipe_path, key).unwrap();
     assert!(process.wait_for_exit().success());
 }
+
+#[test]
+fn wait_does_not_report_a_failure_of_its_output_as_one_of_the_transaction() {
+    let url = start_stub_node(|_| Response::Default);
+    let workspace = Workspace::new();
+    let mut command =
+        workspace.create_command(&format!("wait {} --api-url {url}", "ab".repeat(32)));
+    command.stdout(std::fs::File::create("/dev/full").unwrap());
+    assert_eq!(command.output().unwrap().status.code(), Some(3));
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::Serialize;
 use surge_ledger::{Address, PoolId, RewardAddress, TransactionId};
-use surge_testbed::driver::NodeApi;
+use surge_testbed::driver::{NodeApi, UnknownOutcome};
 
 use super::connection::{NodeOptions, TargetStatus, report_problems, wait_for_status};
 use super::listing::list_chain_outputs;
@@ -104,15 +104,10 @@ pub struct WaitCommand {
 impl WaitCommand {
     pub async fn run(self) -> Result<()> {
         let timeout = Duration::from_secs(self.timeout_s);
-        print_json(
-            &wait_for_status(
-                &self.node.connect()?,
-                self.transaction_id,
-                self.until,
-                timeout,
-            )
-            .await?,
-        )
+        let api = self.node.connect()?;
+        let report = wait_for_status(&api, self.transaction_id, self.until, timeout).await?;
+        // Any other error would tell the caller to send the transaction again.
+        print_json(&report).context(UnknownOutcome)
     }
 }
 
