@@ -22,7 +22,8 @@ fn writes_continue_when_a_flush_needs_several_compaction_steps() {
         keyspace.insert(key.0, [0; 1_000]).unwrap();
         if index % 64 == 63 {
             engine.flush_keyspace(&keyspace).unwrap();
-            while keyspace.tree.sealed_memtable_count() > 0 {
+            // A running step hides its tables, so level 0 grows while its thread gets no CPU.
+            while keyspace.tree.sealed_memtable_count() > 0 || engine.active_compactions() > 0 {
                 std::thread::sleep(std::time::Duration::from_millis(1));
             }
         }
