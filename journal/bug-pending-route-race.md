@@ -15,3 +15,4 @@ view's chain too. Evaluation also takes its outputs from it.
 
 **Test.** `blockfrost::a_block_that_arrives_during_a_query_hides_no_transaction` in `surge-node/tests/api` gives the
 block to the pending view alone. It got 404 before the fix.
+`pending_route_asserts_no_absence_until_the_admissions_are_read_back` gets 404 without the check of the view.

@@ -11,4 +11,4 @@ block as damaged, which is what starts its repair.
 
 **Cost.** A transient read error makes the node check that block again.
 
-**Test.** None in the repository: the API tests cannot inject a read error.
+**Test.** `unreadable_body_answers_503_and_requests_a_repair` fails without the fix.

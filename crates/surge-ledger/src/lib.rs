@@ -51,7 +51,8 @@ pub use output::{Datum, EncodedOutput, Output};
 pub use pallas_primitives::Metadatum;
 pub use parameters::{LedgerParameters, TEST_NETWORK_ID};
 pub use plutus::{
-    PlutusError, RedeemerPointer, RedeemerTag, ScriptFailure, ScriptRun, evaluate_transaction,
+    PlutusError, RedeemerPointer, RedeemerTag, ScriptFailure, ScriptRun, collect_inputs,
+    evaluate_transaction,
 };
 pub use protocol_version::ProtocolVersion;
 pub use script::{NativeScript, Script, ScriptExpression};

@@ -47,6 +47,27 @@ pub fn evaluate_transaction(
     })
 }
 
+/// Returns the results of `resolve_input` that [`evaluate_transaction`] needs, and runs no script.
+/// It stops at the first error, which the evaluation then reports.
+pub fn collect_inputs(
+    bytes: &Bytes,
+    mut resolve_input: impl FnMut(&OutputReference) -> Option<Output>,
+) -> BTreeMap<OutputReference, Output> {
+    let mut inputs = BTreeMap::new();
+    if let Ok((transaction, _)) = decode_transaction(bytes, ProtocolVersion::V2) {
+        drop(ResolvedTransaction::resolve(
+            &transaction,
+            |reference, _| {
+                let output =
+                    resolve_input(reference).ok_or(TransactionError::MissingInput(*reference))?;
+                inputs.insert(*reference, output.clone());
+                Ok(output)
+            },
+        ));
+    }
+    inputs
+}
+
 /// Checks that all scripts succeed within their units, or that one fails if `is_valid` is false.
 pub(crate) fn check_validity_flag(
     resolved: &ResolvedTransaction<'_>,

@@ -15,7 +15,7 @@ mod script_data_hash;
 
 pub use error::{PlutusError, ScriptFailure};
 pub(crate) use execution::check_validity_flag;
-pub use execution::evaluate_transaction;
+pub use execution::{collect_inputs, evaluate_transaction};
 pub(crate) use fields::PlutusFields;
 pub use invocation::ScriptRun;
 pub(crate) use invocation::{Invocation, check_invocations, list_invocations};

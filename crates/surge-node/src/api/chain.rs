@@ -197,7 +197,7 @@ impl<'a> Chain<'a> {
 
     fn select_height(&self, selector: BlockSelector) -> ApiResult<Height> {
         let height = match selector {
-            BlockSelector::Latest => Some(self.view.tip().height),
+            BlockSelector::Latest => Some(self.get_verified_tip()?.height),
             BlockSelector::Height(height) => Some(height),
             BlockSelector::Hash(hash) => match self
                 .view

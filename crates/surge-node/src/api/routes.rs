@@ -8,6 +8,7 @@ use axum::http::{Method, StatusCode, Uri, header};
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::IntoResponse;
 use axum::{Json, Router, routing::get};
+use bytes::Bytes;
 use parking_lot::RwLock;
 use serde_json::{Value, json};
 use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
@@ -55,9 +56,12 @@ pub fn create_router(
         .routes(routes!(get_readiness))
         .split_for_parts();
     add_error_responses(&mut document);
+    let document =
+        serde_json::to_vec(&document).expect("every map of the document has string keys");
+    let content_type = [(header::CONTENT_TYPE, "application/json")];
     router
         .merge(dashboard::create_router())
-        .route("/openapi.json", get(Json(Arc::new(document))))
+        .route("/openapi.json", get((content_type, Bytes::from(document))))
         // Never 404, which SDKs read as "this object does not exist".
         .fallback(async |uri: Uri| {
             let message = format!("no route matches {}; see /openapi.json", uri.path());

@@ -22,6 +22,8 @@ async fn no_route_asserts_an_absence_without_evidence() {
         format!("/v1/transactions/{hash}/diagnostic"),
         format!("/v1/transactions/{}", replaced.id()),
         "/v1/blocks/2".into(),
+        "/v1/blocks/latest".into(),
+        "/api/v0/blocks/latest".into(),
         format!("/v1/blocks/{hash}"),
         format!("/v1/addresses/{address}/utxos"),
         format!("/v1/addresses/{address}/utxos?pending=true"),

@@ -237,6 +237,58 @@ async fn damaged_body_answers_503_and_requests_a_repair() {
 }
 
 #[tokio::test]
+async fn unreadable_body_answers_503_and_requests_a_repair() {
+    let mut fixture = Fixture::start().await;
+    let payments = Vec::from_iter((0..10).map(|index| fixture.network.create_payment(index)));
+    fixture.include_transactions(&Vec::from_iter(&payments));
+    let body = Object::Body(fixture.view.tip().hash, fixture.view.tip().body.clone());
+    fixture.include_transactions(&[]);
+    fixture.confirm_blocks(2);
+    fixture.database.close();
+    let blob_directory = {
+        let path = fixture._directory.path().join("store/tables");
+        let engine = fjall::Database::builder(path).open().unwrap();
+        let objects = engine.keyspace("objects", Default::default).unwrap();
+        objects.flush(true).unwrap();
+        objects.path().join("blobs")
+    };
+    let fixture = fixture.restart().await;
+    for entry in Vec::from_iter(std::fs::read_dir(blob_directory).unwrap()) {
+        let path = entry.unwrap().path();
+        std::fs::remove_file(&path).unwrap();
+        // Opening the file fails with ELOOP.
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+    }
+
+    assert_eq!(fixture.get_status_code("/v1/blocks/1/raw").await, 503);
+    assert_eq!(*fixture.state.watch_damaged_heights().borrow(), 1);
+    fixture.write_object(body);
+    fixture
+        .get_json(&format!("/api/v0/txs/{}", payments[0].id()))
+        .await;
+}
+
+#[tokio::test]
+async fn pending_route_asserts_no_absence_until_the_admissions_are_read_back() {
+    let mut fixture = Fixture::start().await;
+    let payment = fixture.network.create_payment(0);
+    fixture.write_admission(&payment, AdmissionStatus::Pending);
+    let branch = BranchView::new(&fixture.view.tip().ledger, Vec::new());
+    let mut change = PendingChange::from_admitted(
+        fixture.view.clone().into(),
+        branch.into(),
+        std::iter::empty(),
+    );
+    change.is_complete = false;
+    fixture.notify(Notification::PendingChanged(change));
+    let path = format!("/pending/api/v0/txs/{}/utxos", payment.id());
+    assert_eq!(fixture.get_status_code(&path).await, 503);
+    fixture.admitted.push(payment);
+    fixture.publish_view();
+    assert_eq!(fixture.get_status_code(&path).await, 200);
+}
+
+#[tokio::test]
 async fn view_from_before_a_suspension_answers_503() {
     let fixture = Fixture::start().await;
     let path = format!("/v1/transactions/{}", "00".repeat(32));

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use axum::response::Response;
 use bytes::Bytes;
-use surge_ledger::{TransactionError, evaluate_transaction};
+use surge_ledger::{TransactionError, collect_inputs, evaluate_transaction};
 
 use super::ogmios::{EvaluationRequest, ResponseFormat};
 use crate::api::chain::Chain;
@@ -39,12 +39,18 @@ pub async fn evaluate_with_outputs(
                 .or_else(|| pending.chain().tip().ledger.get_output(reference))
                 .or_else(|| additional.get(reference).cloned())
         };
+        let bytes = Bytes::from(request.cbor.0);
+        let inputs = collect_inputs(&bytes, resolve_input);
+        let evidence = (chain.align_with(&pending)).and_then(|chain| chain.require_evidence());
+        // Released before the scripts run, because every status query can wait for this lock.
+        drop(query);
+        drop(pending);
+        let resolve_input = |reference: &_| inputs.get(reference).cloned();
         let parameters = &chain.state.get_epoch_context()?.parameters.ledger;
         let schedule = chain.state.config.get_slot_schedule();
-        let result =
-            evaluate_transaction(&request.cbor.0.into(), resolve_input, parameters, schedule);
+        let result = evaluate_transaction(&bytes, resolve_input, parameters, schedule);
         if matches!(result, Err(TransactionError::MissingInput(_))) {
-            chain.align_with(&pending)?.require_evidence()?;
+            evidence?;
         }
         Ok(format.describe_result(result))
     };

@@ -56,7 +56,8 @@ pub struct PendingChange {
     pub(super) tracked: Vec<TrackedChange>,
     pub(super) groups: Vec<GroupChange>,
     pub(super) unreadable_spenders: Arc<HashMap<OutputReference, TransactionId>>,
-    pub(super) is_complete: bool,
+    /// See [`PendingView::is_complete`].
+    pub is_complete: bool,
     /// The time since its admission of each transaction that a new block includes.
     pub inclusion_latencies: Vec<Duration>,
 }
