@@ -19,12 +19,16 @@ Without a common block from the pruned height on, the index is treated as corrup
 An index of an earlier release has no hashes. At the first start it is compared with the store by the transaction
 count of every block and the postings of every unpruned one, and truncated to the store's height or to the first
 difference. Counts alone were tried first; a reviewing tester, a model, built two chains with equal counts. An index that
-this bug has already spoiled is thus repaired; if the truncation then lacks the owner of a spent output, it is set aside and rebuilt. If its wrong blocks are pruned, it is set aside where their counts
-differ, because every history may lack one of their transactions, and stays wrong where the counts are equal.
+this bug has already spoiled is thus repaired; if the truncation then lacks the owner of a spent output, it is set aside and rebuilt.
+
+Of a pruned block, the store still has the unspent outputs and their locations. The comparison looks for the address postings of up
+to 64 transactions of each. If a pruned block differs, the index continues at the confirmed block. It keeps answering for the blocks
+below the wrong one, and deletes none that is pruned. A wrong block with the right count stays undetected if all its outputs are
+spent, because the store then has nothing to compare, or if the sampled transactions are the same on both chains.
 
 Taking both scans of a backup at one instant was not enough: it helps neither existing backups nor a surviving directory.
 
-**Cost.** One entry of 43 B per block. One pass over all retained transactions at the first start after the upgrade, and one over
+**Cost.** One entry of 43 B per block. One pass over all retained transactions, and on a pruned node one over the UTxO set with a lookup per transaction, at the first start after the upgrade, and one over
 the UTxO set for a truncation; history routes answer 503 meanwhile. Neither was timed. Earlier releases ignore the new entries.
 
 **Tests.** `restored_index` in `surge-node/tests/api`. All four failed before the fix, one with the original panic.

@@ -27,9 +27,25 @@ returns with a later block. A client that cannot name a block keeps the order of
 for 10 minutes, which also covers `?pending=true` and `/assets/{unit}/addresses`. A cached list names its order. The snapshot's
 own block, which answered 503 to `?block=` until its backfill, can now be pinned.
 
-**Limits.** Pages from two nodes can differ while one of them has the provisional order. Pages without `?block=` can
-mix the orders across the one block where the order changes: under `/v1`, or across a restart.
-A store that is migrated from format 2 in the middle of a backfill has those outputs at height 0, outside the sorted range.
+Under `/v1`, a first page may be followed by pinned pages, so it has the order of its block. A later page without `?block=`
+continues the order of the client's previous page, and all that client's pages then keep it. For 10 minutes after a restart during
+a backfill, a client without a previous page counts as one that has read the provisional order. The migration of format 2 puts the
+skipped outputs at height 0, so it makes the sorted range start there.
+
+**Limits.** Pages from two nodes can differ while one of them has the provisional order
+(expected failure `pages_of_two_nodes_under_one_block_form_one_list_during_a_backfill`). Pages without `?block=` can mix the
+orders across a restart that follows the backfill, and under `/v1` if a second program of one client starts a list between the
+first program's pages 1 and 2, just as the order changes.
+
+No fix for two nodes keeps the other promises. A documented request has only a block and an offset, so two nodes agree only if
+the order is a function of what both have:
+
+| Order | Why not |
+|---|---|
+| By reference, on every node | It ends the chain order that the docs and Blockfrost promise, and `order=desc` no longer gives the newest outputs |
+| The chain order, with 503 for a page that splits the skipped outputs | The first option above. With pruned peers the 503 never ends |
+| The chain order, from positions in the snapshot | The state hash does not cover them, so one faulty peer would choose the order. Covering them needs a protocol version that hashes a position into each output, which an EB's diff does not know before its commit |
+| A cursor or a second order on request | It helps no existing client |
 
 **Cost.** In the provisional order, a query that misses the cache sorts the address's outputs of the skipped blocks.
 The first query under each new block syncs a small file. Neither was measured. The disk version is unchanged.

@@ -10,13 +10,19 @@ Each frame had a checksum, but the stream had none.
 ## Fix
 
 The last frame carries a checksum of all earlier bytes, as an optional field, so the format version stays.
-`restore` also checks that every height has its block, its hash and its transaction ids. In a backup of an earlier
-release, which has no such checksum, a missing frame of another kind can still go unnoticed.
+A backup of an earlier release has no such checksum. There, `restore` checks that every height has its block, its hash and its
+transaction ids, that the transaction index has as many entries as the blocks have transactions, and that the history index has
+each block's totals and its postings both by height and by term.
+
+A complete check of such a backup is impossible: without the frame of an admission or a final expiry, it equals the backup of a
+node that never had it. Spends, finality proofs and the owners in the history index are not checked either. A missing body,
+manifest or bundle is fetched again.
 
 ## Cost
 
-One more XXH3 pass over the stream, and a read of the block index after a restore.
+One more XXH3 pass over the stream. For an earlier release's backup, a read of those three indexes instead. One whose history
+index had already lost a batch on the node is refused too.
 
-## Test
+## Tests
 
-`backup_that_lacks_or_repeats_a_frame_is_refused`.
+`backup_that_lacks_or_repeats_a_frame_is_refused` and `backup_of_an_earlier_release_that_lacks_a_history_posting_is_refused`.

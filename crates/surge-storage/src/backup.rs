@@ -13,11 +13,11 @@ use surge_consensus::{ChainConfig, Height};
 use surge_protocol::RecoveredState;
 
 use crate::committed_ebs::CONFIRMED_DIRECTORY_NAME;
-use crate::directory::{FORMAT_FILE_NAME, create_directory, get_history_path, remove_directory};
+use crate::directory::{create_directory, get_history_path, remove_directory};
 use crate::error::{Result, StorageError};
 use crate::frame::{HashedStream, read_frame, write_frame};
 use crate::migration::get_snapshot_path;
-use crate::outputs::{Manifest, OutputFiles, Progress};
+use crate::outputs::{Manifest, OutputFiles, Progress, Version};
 use crate::reader::{Reader, require};
 use crate::recovery::Opener;
 use crate::runs::{Entry, RunList};
@@ -69,7 +69,7 @@ pub struct RestoredBackup {
 
 impl Reader {
     /// Returns the confirmed blocks that the backfill has not completed. They include the history gap.
-    fn get_incomplete_heights(&self) -> Result<Range<Height>> {
+    pub fn get_incomplete_heights(&self) -> Result<Range<Height>> {
         let heights = self.get_backfill_heights()?;
         Ok(heights.start..heights.end.min(self.get_confirmed_height()? + 1))
     }
@@ -177,18 +177,18 @@ pub fn restore_backup(
 ) -> Result<RestoredBackup> {
     let mut source = HashedStream::new(source);
     let opener = Opener::new(path, config);
-    let format_path = path.join(FORMAT_FILE_NAME);
-    let had_format = format_path.try_exists()?;
-    let _lock = opener.directory.lock()?;
+    let (_lock, _) = opener.directory.lock_without_binding()?;
     if opener.directory.store.try_exists()? || opener.directory.replica.try_exists()? {
         return Err(StorageError::NotEmpty(path.into()));
     }
     let result = opener.directory.create_store(|store_path| {
         opener.directory.format.check(&read_frame(&mut source)?)?;
         let files = OutputFiles::new(store_path, opener.create_corruption_flag())?;
-        copy_frames(&mut source, store_path, &files)?;
+        let has_checksum = copy_frames(&mut source, store_path, &files)?;
         let (writer, RecoveredState { confirmed, .. }) = opener.load_store(store_path)?;
-        check_block_index(&writer.create_reader(), confirmed.height)?;
+        if !has_checksum {
+            check_block_index(&writer.create_reader(), &writer.outputs.get_version())?;
+        }
         let is_intact = confirmed.ledger.verify_outputs();
         require(
             is_intact.then_some(()),
@@ -204,9 +204,6 @@ pub fn restore_backup(
             incomplete_heights: writer.create_reader().get_incomplete_heights()?,
         })
     });
-    if result.is_err() && !had_format && !opener.directory.store.try_exists()? {
-        fs::remove_file(format_path)?;
-    }
     result.map_err(|error| match error {
         StorageError::Corrupt(cause) => StorageError::InvalidBackup(cause),
         error => error,
@@ -214,26 +211,36 @@ pub fn restore_backup(
 }
 
 /// Checks that each block has its records, which a backup without a final checksum does not prove.
-fn check_block_index(reader: &Reader, confirmed_height: Height) -> Result<()> {
-    let gap = reader.get_history_gap()?;
-    (0..=confirmed_height).try_for_each(|height| {
-        let hash = reader.require_block(height)?.block.hash;
-        let is_indexed = reader.get_block_height(&hash)? == Some(height)
+fn check_block_index(reader: &Reader, version: &Version) -> Result<()> {
+    let (gap, mut transaction_count) = (reader.get_history_gap()?, 0);
+    for height in 0..=version.progress.height {
+        let block = reader.require_block(height)?.block;
+        let is_indexed = reader.get_block_height(&block.hash)? == Some(height)
             && (gap.contains(height) || reader.get_transaction_ids(height)?.is_some());
         require(
             is_indexed.then_some(()),
             format_args!("a record of block {height}"),
-        )
-    })
+        )?;
+        if version.progress.has_locations(height) {
+            transaction_count += block.transaction_count;
+        }
+    }
+    let mut locations = version.locations.scan_prefix(&[], false);
+    let location_count = locations.fold_ok(0u64, |count, _| count + 1)?;
+    require(
+        (location_count >= transaction_count).then_some(()),
+        "a part of the transaction index",
+    )
 }
 
+/// Returns whether the last frame has a checksum of the stream.
 fn copy_frames(
     source: &mut HashedStream<impl Read>,
     store_path: &Path,
     files: &OutputFiles,
-) -> Result<()> {
+) -> Result<bool> {
     let (tables, mut history) = (Tables::open(store_path)?, None);
-    loop {
+    let has_checksum = loop {
         let checksum = source.get_checksum();
         match read_frame(source)? {
             Frame::SnapshotPart(bytes) => append_to_file(&get_snapshot_path(store_path), &bytes)?,
@@ -269,11 +276,17 @@ fn copy_frames(
                 let cause = "a frame is missing, repeated or out of order";
                 return Err(StorageError::Corrupt(cause.into()));
             }
-            Frame::End(_) => break,
+            Frame::End(checksum) => break checksum.is_some(),
         }
+    };
+    if let Some(index) = history {
+        if !has_checksum {
+            index.check_blocks()?;
+        }
+        index.sync()?;
     }
-    history.iter().try_for_each(HistoryIndex::sync)?;
-    tables.engine.sync_journal()
+    tables.engine.sync_journal()?;
+    Ok(has_checksum)
 }
 
 /// Reads a result of [`Database::write_runs`], and returns the numbers of its new runs.

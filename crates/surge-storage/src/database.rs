@@ -163,6 +163,9 @@ impl Database {
 
     /// Releases the data directory. Every later operation fails with [`StorageError::Closed`].
     pub fn close(&self) {
+        if let Err(error) = self.store_spent_outputs() {
+            tracing::warn!(%error, "cannot store the spent outputs of the newest blocks");
+        }
         let mut write_state = self.write_state.lock();
         *self.tables.write() = None;
         *self.spent_outputs.lock() = SpentOutputQueue::default();

@@ -10,7 +10,7 @@ use surge_crypto::{Hash32, codec};
 use crate::error::{Result, StorageError};
 use crate::reader::require;
 
-pub const FORMAT_FILE_NAME: &str = "format";
+const FORMAT_FILE_NAME: &str = "format";
 const FORMAT_VERSION: u32 = 4;
 /// The oldest version that a start migrates.
 const MIN_FORMAT_VERSION: u32 = 2;
@@ -93,6 +93,15 @@ impl Directory {
 
     /// Creates the directory or checks its format. It stays locked until the result is dropped.
     pub fn lock(&self) -> Result<File> {
+        let (lock, has_format) = self.lock_without_binding()?;
+        if !has_format {
+            self.write_format()?;
+        }
+        Ok(lock)
+    }
+
+    /// Like [`Self::lock`], but writes no format file. Also returns whether an intact one exists.
+    pub fn lock_without_binding(&self) -> Result<(File, bool)> {
         fs::create_dir_all(&self.root)?;
         let lock = lock_directory(&self.root)?;
         let path = self.root.join(FORMAT_FILE_NAME);
@@ -102,12 +111,11 @@ impl Directory {
                 Err(StorageError::Corrupt(cause)) => {
                     tracing::warn!(cause, "replacing a damaged format file")
                 }
-                result => return result.map(|()| lock),
+                result => return result.map(|()| (lock, true)),
             }
         }
-        self.write_format()?;
         sync_parent(&self.root)?;
-        Ok(lock)
+        Ok((lock, false))
     }
 
     /// Declares the current format. From then on, an older program refuses the directory.

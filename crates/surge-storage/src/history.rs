@@ -43,6 +43,13 @@ impl Table {
     }
 }
 
+fn decode_height(key: &[u8]) -> Result<Height> {
+    Ok(Height::from_be_bytes(*require(
+        key.last_chunk(),
+        "a posting's height",
+    )?))
+}
+
 fn get_owner_key(reference: &OutputReference) -> Vec<u8> {
     Table::Owner.join(reference.transaction_id.as_ref(), reference.index.into())
 }
@@ -123,6 +130,18 @@ pub struct IndexedRange {
     pub base_height: Height,
     #[n(1)]
     pub height: Height,
+    /// The `base_height` and the last valid height from before [`HistoryIndex::move_base`].
+    #[n(2)]
+    pub earlier_heights: Option<(Height, Height)>,
+}
+
+impl IndexedRange {
+    /// Returns whether the index has every block of `heights` from before its base moved.
+    pub fn has_earlier_blocks(&self, heights: &RangeInclusive<Height>) -> bool {
+        self.earlier_heights.is_some_and(|(base_height, height)| {
+            base_height < *heights.start().max(&1) && *heights.end() <= height
+        })
+    }
 }
 
 /// It has one writer at a time. Readers ignore the heights above [`Self::get_range`].
@@ -192,10 +211,23 @@ impl HistoryIndex {
         height: Height,
         owners: impl Iterator<Item = (OutputReference, Address)>,
     ) -> Result<()> {
+        self.move_base(Height::MAX, height, owners)
+    }
+
+    /// Like [`Self::set_base`], but only the indexed blocks up to `max_valid_height` stay searchable.
+    pub fn move_base(
+        &self,
+        max_valid_height: Height,
+        height: Height,
+        owners: impl Iterator<Item = (OutputReference, Address)>,
+    ) -> Result<()> {
         self.insert_owners(owners)?;
+        let earlier = self.get_range()?;
         let range = IndexedRange {
             base_height: height,
             height,
+            earlier_heights: earlier
+                .map(|range| (range.base_height, range.height.min(max_valid_height))),
         };
         self.commit_block(self.engine.batch(), range, Totals::default())
     }
@@ -315,11 +347,37 @@ impl HistoryIndex {
             .flatten();
         let blocks = entries.map(|entry| {
             let (key, value) = entry.into_inner()?;
-            let height = Height::from_be_bytes(*require(key.last_chunk(), "a posting's height")?);
+            let height = decode_height(&key)?;
             let postings: Vec<Posting> = codec::decode(&value)?;
             Ok(postings.into_iter().map(move |posting| (height, posting)))
         });
         blocks.flatten_ok()
+    }
+
+    /// Checks that each indexed block has its totals, and its postings both by height and by term.
+    pub(crate) fn check_blocks(&self) -> Result<()> {
+        let Some(range) = self.get_range()? else {
+            let has_blocks = self.keyspace.prefix([Table::Totals as u8]).next().is_some();
+            return require(
+                (!has_blocks).then_some(()),
+                "the range of the history index",
+            );
+        };
+        let (heights, mut expected_count) = (range.base_height + 1..=range.height, 0);
+        self.get_totals(range.base_height)?;
+        for height in heights.clone() {
+            self.get_totals(height)?;
+            let postings = self.get_block_postings(height)?;
+            expected_count += postings.iter().map(|posting| posting.term).dedup().count();
+        }
+        let mut actual_count = 0;
+        for entry in self.keyspace.prefix([Table::PostingsByTerm as u8]) {
+            actual_count += usize::from(heights.contains(&decode_height(&entry.key()?)?));
+        }
+        require(
+            (actual_count >= expected_count).then_some(()),
+            "a posting of the history index",
+        )
     }
 
     pub(crate) fn sync(&self) -> Result<()> {

@@ -23,7 +23,7 @@ use crate::directory::sync_parent;
 use crate::error::{Result, StorageError};
 use crate::frame::read_frame;
 use crate::locations::{read_location, write_locations};
-use crate::outputs::{OutputFiles, Progress, Version, apply_updates, get_position};
+use crate::outputs::{OutputFiles, OutputOrder, Progress, Version, apply_updates, get_position};
 use crate::reader::{Reader, require};
 use crate::recovery::{Opener, get_summary_height, restore_block};
 use crate::runs::{RunBuilder, RunDirectory, RunList};
@@ -114,6 +114,9 @@ impl Opener {
             None => files.recover_version(height)?,
             Some(file) => {
                 let gap_start = reader.get_history_gap()?.first_height();
+                if gap_start.is_some() {
+                    OutputOrder::store_from_genesis(&tables.store_path, height + 1)?;
+                }
                 Version {
                     progress: Progress {
                         height: read_frame(file)?,

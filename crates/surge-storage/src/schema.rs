@@ -136,6 +136,8 @@ pub enum Prefix {
     UtxoHash = 21,
     /// `objects`: height and first byte of a transaction id to the outputs that the block spends.
     SpentOutputs = 22,
+    /// `objects`: the same for the older outputs that all blocks up to a snapshot's height spend.
+    SkippedSpentOutputs = 23,
 }
 
 impl Prefix {
@@ -255,7 +257,12 @@ impl Tables {
     /// values that a [`Reader`](crate::Reader) rebuilds or can do without.
     pub fn repair_compaction(store_path: &Path) -> Result<()> {
         repair_compaction(&store_path.join("tables"), |name, key| {
-            let prefixes = [Prefix::TransactionIds, Prefix::SpentOutputs, Prefix::Stake];
+            let prefixes = [
+                Prefix::TransactionIds,
+                Prefix::SpentOutputs,
+                Prefix::SkippedSpentOutputs,
+                Prefix::Stake,
+            ];
             let has_prefix = prefixes
                 .iter()
                 .any(|prefix| key.starts_with(&prefix.to_key()));

@@ -11,7 +11,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use surge_consensus::{AppliedBlock, Height};
 use surge_ledger::OutputKey;
-use surge_storage::OutputOrder;
+use surge_storage::{Database, OutputOrder};
 
 use super::access::ClientId;
 use super::chain::Chain;
@@ -22,42 +22,88 @@ const MAX_LISTING_COUNT: NonZero<usize> = NonZero::new(65_536).unwrap();
 /// numbers cannot tell: requests overlap, and several programs can share an address or a token.
 const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
 
-type Listings = LruCache<(ClientId, OutputKey), (Range<Height>, Instant)>;
+/// How a request relates to the other pages of its list.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PageKind {
+    /// It names its block, or is a first page whose block the later ones can name.
+    Pinned,
+    Unpinned,
+    /// No page of its list can name a block. That is another list than one of the other kinds.
+    Unpinnable,
+}
 
-#[derive(Default)]
+/// The flag is set for [`PageKind::Unpinnable`].
+type ListingKey = (ClientId, OutputKey, bool);
+
+/// The order of the last page that a client has read of one list.
+struct Listing {
+    unordered_heights: Range<Height>,
+    /// Whether an unpinned page has used that order.
+    is_unpinned: bool,
+    requested_at: Instant,
+}
+
 pub struct ListingOrders {
     by_block: OutputOrder,
-    /// The unordered heights and the last request of each list that was read in the provisional order.
-    by_listing: Mutex<Option<Listings>>,
+    by_listing: Mutex<Option<LruCache<ListingKey, Listing>>>,
+    /// Stands for every listing that the start of the node may have interrupted.
+    interrupted: Listing,
+}
+
+impl ListingOrders {
+    pub fn new(database: &Database, confirmed: &AppliedBlock) -> Self {
+        // After a read error, the first query reads the order again.
+        let (by_block, unordered_heights) =
+            OutputOrder::recover(database, confirmed).unwrap_or_default();
+        Self {
+            by_block,
+            by_listing: Mutex::default(),
+            interrupted: Listing {
+                unordered_heights,
+                is_unpinned: false,
+                requested_at: Instant::now(),
+            },
+        }
+    }
 }
 
 impl Chain<'_> {
-    /// Returns the heights whose outputs every list under `block` sorts by reference.
-    pub fn select_block_order(&self, block: &AppliedBlock) -> ApiResult<Range<Height>> {
-        let by_block = &self.state.listing_orders.by_block;
-        Ok(by_block.select_unordered_heights(&self.state.database, block)?)
-    }
-
-    /// Like [`Self::select_block_order`] at the tip, but `client` keeps the provisional order of
-    /// `key` until it has been idle for [`IDLE_TIMEOUT`].
+    /// Returns the heights whose outputs a list under `block` sorts by reference.
+    ///
+    /// An unpinned page continues the order of the previous page that `client` has read of `key`. All
+    /// its pages then keep that order, until it has been idle for [`IDLE_TIMEOUT`].
     pub fn select_listing_order(
         &self,
+        block: &AppliedBlock,
         client: ClientId,
         key: &OutputKey,
+        kind: PageKind,
     ) -> ApiResult<Range<Height>> {
-        let (heights, now) = (self.select_block_order(self.view.tip())?, Instant::now());
-        let mut listings = self.state.listing_orders.by_listing.lock();
-        let listing = (client, key.clone());
-        if !heights.is_empty() {
-            let listings = listings.get_or_insert_with(|| LruCache::new(MAX_LISTING_COUNT));
-            listings.put(listing, (heights.clone(), now));
-        } else if let Some(listings) = &mut *listings
-            && let Some((heights, requested_at)) = listings.get_mut(&listing)
-            && now < *requested_at + IDLE_TIMEOUT
-        {
-            *requested_at = now;
-            return Ok(heights.clone());
+        let (orders, now) = (&self.state.listing_orders, Instant::now());
+        let mut heights =
+            (orders.by_block).select_unordered_heights(&self.state.database, block)?;
+        let listing_key = (client, key.clone(), kind == PageKind::Unpinnable);
+        let mut listings = orders.by_listing.lock();
+        let stored = listings
+            .as_ref()
+            .and_then(|listings| listings.peek(&listing_key));
+        let previous = stored.unwrap_or(&orders.interrupted);
+        let mut is_unpinned = kind != PageKind::Pinned;
+        if !previous.unordered_heights.is_empty() && now < previous.requested_at + IDLE_TIMEOUT {
+            is_unpinned |= previous.is_unpinned;
+            if is_unpinned && heights.is_empty() {
+                heights = previous.unordered_heights.clone();
+            }
+        } else if heights.is_empty() {
+            return Ok(heights);
         }
+        let listing = Listing {
+            unordered_heights: heights.clone(),
+            is_unpinned,
+            requested_at: now,
+        };
+        let listings = listings.get_or_insert_with(|| LruCache::new(MAX_LISTING_COUNT));
+        listings.put(listing_key, listing);
         Ok(heights)
     }
 }

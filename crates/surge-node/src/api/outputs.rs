@@ -10,6 +10,7 @@ use super::ApiState;
 use super::access::ClientId;
 use super::chain::{BlockSelector, Chain};
 use super::error::ApiResult;
+use super::listing_order::PageKind;
 use super::paging::Paging;
 
 /// The state whose outputs a list has.
@@ -45,7 +46,8 @@ pub fn list_outputs<const MAX_SIZE: usize>(
     asset: Option<&AssetId>,
     paging: Paging<MAX_SIZE>,
 ) -> ApiResult<(BlockHash, Vec<ListedOutput>)> {
-    let read_page = |block: &AppliedBlock, order| {
+    let read_page = |block: &AppliedBlock, kind| {
+        let order = chain.select_listing_order(block, client, key, kind)?;
         let page = chain.read_references(block, key, order, paging.is_reversed(), |references| {
             select_page(block, references, &CreatedOutputs::new(), asset, paging)
         });
@@ -54,17 +56,18 @@ pub fn list_outputs<const MAX_SIZE: usize>(
     match source {
         OutputSource::Block(selector) => {
             let block = chain.select_state(selector)?;
-            read_page(block, chain.select_block_order(block)?)
+            let kind = match selector {
+                BlockSelector::Latest if !paging.is_first_page() => PageKind::Unpinned,
+                _ => PageKind::Pinned,
+            };
+            read_page(block, kind)
         }
-        OutputSource::Tip => read_page(
-            chain.get_verified_tip()?,
-            chain.select_listing_order(client, key)?,
-        ),
+        OutputSource::Tip => read_page(chain.get_verified_tip()?, PageKind::Unpinnable),
         OutputSource::Pending => {
             let pending = chain.state.pending.read_view();
             let chain = &chain.align_with(&pending)?;
             let tip = chain.get_verified_tip()?;
-            let order = chain.select_listing_order(client, key)?;
+            let order = chain.select_listing_order(tip, client, key, PageKind::Unpinnable)?;
             let (mut references, created) =
                 chain.read_references(tip, key, order, false, |references| {
                     apply_pending(chain, &pending, key, references)

@@ -70,6 +70,10 @@ impl<const MAX_SIZE: usize> Paging<MAX_SIZE> {
         items.skip(offset).take(size).collect()
     }
 
+    pub fn is_first_page(&self) -> bool {
+        self.page.is_none_or(|page| page.get() == 1)
+    }
+
     pub fn is_reversed(&self) -> bool {
         self.order == Some(Order::Desc)
     }

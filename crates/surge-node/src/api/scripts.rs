@@ -1,11 +1,14 @@
 //! Finds a script or a datum by its hash.
 
+use std::time::{Duration, Instant};
+
 use axum::http::StatusCode;
 use bytes::Bytes;
 use surge_crypto::{Hash28, Hash32};
 use surge_ledger::{
     Datum, Language, MAX_TRANSACTION_BYTES, Output, OutputKey, Script, VerifiedTransaction,
 };
+use surge_protocol::TransactionLocation;
 
 use super::access::Client;
 use super::chain::Chain;
@@ -15,6 +18,9 @@ use super::outputs::iter_unspent;
 
 /// Every output has a hash in its address.
 const MAX_OUTPUT_COUNT: u16 = (MAX_TRANSACTION_BYTES / size_of::<Hash28>()) as u16;
+
+/// Time after which a search reads no further pruned transaction.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A [`Script`] that owns its bytes.
 pub struct OwnedScript {
@@ -75,7 +81,7 @@ pub fn find_datum(chain: &Chain, client: &Client, hash: Hash32) -> ApiResult<Byt
 }
 
 /// Searches the chain and then the pending transactions. A hash has one preimage, wherever it is found.
-/// `extract` receives a transaction with its outputs, or only the unspent outputs of a pruned one.
+/// `extract` receives a transaction with its outputs, or only the stored outputs of a pruned one.
 fn search_transactions<T>(
     chain: &Chain,
     client: &Client,
@@ -85,23 +91,22 @@ fn search_transactions<T>(
     let search_transaction =
         |found: &VerifiedTransaction| extract(&found.decode_outputs(), Some(found));
     let search_chain = |chain: &Chain| {
-        let Some(location) = chain.request_history(client)?.find_newest(&term)? else {
-            return Ok(None);
-        };
-        match chain.get_transaction_at(location) {
-            Err(error) if error.status == StatusCode::GONE => {
-                let (id, get_output) = (
-                    chain.get_transaction_id(location)?,
-                    chain.view.confirmed.ledger.create_output_lookup(),
-                );
-                let unspent = (0..MAX_OUTPUT_COUNT)
-                    .filter_map(|index| get_output(&id.get_output_reference(index)));
-                extract(&Vec::from_iter(unspent), None)
-                    .map(Some)
-                    .ok_or(error)
+        let (history, mut result) = (chain.request_history(client)?, Ok(None));
+        let deadline = Instant::now() + SEARCH_TIMEOUT;
+        for location in history.iter_newest_first(&term) {
+            let location = location?;
+            match chain.get_transaction_at(location) {
+                Err(error) if error.status == StatusCode::GONE => result = Err(error),
+                transaction => return Ok(search_transaction(&*transaction?)),
             }
-            transaction => Ok(search_transaction(&*transaction?)),
+            if let Some(value) = extract(&list_stored_outputs(chain, location)?, None) {
+                return Ok(Some(value));
+            }
+            if Instant::now() > deadline {
+                break;
+            }
         }
+        result
     };
     let result = search_chain(chain);
     if let Ok(Some(_)) = result {
@@ -119,4 +124,21 @@ fn search_transactions<T>(
         // A block has taken transactions out of the pending view since the first search.
         None => search_chain(&aligned),
     }
+}
+
+/// Returns the outputs of a pruned transaction that are unspent, or that a retained block spends.
+fn list_stored_outputs(chain: &Chain, location: TransactionLocation) -> ApiResult<Vec<Output>> {
+    let id = chain.get_transaction_id(location)?;
+    let get_output = chain.view.confirmed.ledger.create_output_lookup();
+    let unspent =
+        (0..MAX_OUTPUT_COUNT).filter_map(|index| get_output(&id.get_output_reference(index)));
+    let (mut outputs, min_height) = (
+        Vec::from_iter(unspent),
+        chain.store.get_pruned_height()? + 1,
+    );
+    for (index, spender) in chain.store.find_spenders(&id, min_height, usize::MAX)? {
+        let (database, reference) = (&chain.state.database, id.get_output_reference(index));
+        outputs.extend(database.find_spent_output(&reference, spender.height)?);
+    }
+    Ok(outputs)
 }

@@ -101,6 +101,7 @@ impl ApiState {
         Arc::new(Self {
             config,
             genesis: GenesisOutputs::new(&genesis.ledger),
+            listing_orders: ListingOrders::new(&database, &confirmed),
             database,
             submissions,
             metrics,
@@ -113,7 +114,6 @@ impl ApiState {
             block_totals: BlockTotals::default(),
             fee_floor: Mutex::default(),
             reference_cache: ReferenceCache::default(),
-            listing_orders: ListingOrders::default(),
 
             submission_quota: ClientQuota::with_thread_count(SUBMISSION_THREAD_COUNT),
         })

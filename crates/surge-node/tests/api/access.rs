@@ -104,6 +104,12 @@ async fn only_the_admin_downloads_a_backup() {
     let restored =
         surge_storage::restore_backup(&backup[..], directory.path(), &fixture.network.config);
     assert_eq!(restored.unwrap().incomplete_heights, 1..2);
+
+    fixture.set_problems([surge_protocol::Problem::BackfillStalled(1)]);
+    let response = begin_backup("admin-0123456789abcdef").send().await.unwrap();
+    assert_eq!(response.status(), 200);
+    assert_eq!(response.headers()["surge-incomplete-heights"], "1-1");
+    assert_eq!(response.bytes().await.unwrap(), backup);
 }
 
 #[tokio::test]

@@ -268,18 +268,27 @@ async fn failed_script_without_outputs_that_an_earlier_release_pruned_is_not_con
     assert_eq!(fixture.get_report(&failed).await["status"], "failed");
     fixture.database.close();
     {
-        // The record of block 2, as a release without the status `failed` wrote it.
+        // The records, as a release without the status `failed` wrote them.
         let path = fixture._directory.path().join("store/tables");
         let engine = fjall::Database::builder(path).open().unwrap();
         let chain = engine.keyspace("chain", Default::default).unwrap();
-        let key = [&[0][..], &2u64.to_be_bytes()].concat();
-        let mut record: BlockRecord = codec::decode(&chain.get(&key).unwrap().unwrap()).unwrap();
-        record.failed_indexes = None;
-        chain.insert(key, codec::encode(&record)).unwrap();
+        for height in [1u64, 2] {
+            let key = [&[0][..], &height.to_be_bytes()].concat();
+            let mut record: BlockRecord =
+                codec::decode(&chain.get(&key).unwrap().unwrap()).unwrap();
+            record.failed_indexes = None;
+            chain.insert(key, codec::encode(&record)).unwrap();
+        }
     }
     let fixture =
         Fixture::start_in_directory(fixture.network, ApiConfig::default(), fixture._directory)
             .await;
+    let ids = fixture.get_json("/v1/blocks/1/transactions").await;
+    let path_with_two_outputs = format!("/v1/transactions/{}", ids[0].as_str().unwrap());
+    assert_eq!(
+        fixture.get_json(&path_with_two_outputs).await["status"],
+        "confirmed"
+    );
     let path = format!("/v1/transactions/{}", failed.id());
     assert_eq!(fixture.get_status_code(&path).await, 503);
 

@@ -125,3 +125,78 @@ async fn pages_without_a_block_keep_the_order_of_their_first_page() {
         }
     }
 }
+
+#[tokio::test]
+async fn v1_pages_without_a_block_form_one_list_across_the_end_of_a_backfill() {
+    let mut fixture = Fixture::start().await;
+    let blocks = fixture.skip_payments();
+    let first = fixture.get_page("/v1", 1, "").await;
+    for block in &blocks {
+        fixture.backfill_block(block).await;
+        fixture.include_transactions(&[]);
+    }
+    let second = fixture.get_page("/v1", 2, "").await;
+    let omitted_count = count_omitted([&first, &second], &blocks);
+    assert_eq!(omitted_count, 0, "pages without a block omit outputs");
+
+    // The client's next listing may request its pages in any order, or pin them.
+    let query = format!("&block={}", fixture.view.tip().hash);
+    assert_eq!(fixture.get_page("/v1", 1, "").await, first);
+    assert_eq!(fixture.get_page("/v1", 2, &query).await, second);
+}
+
+#[tokio::test]
+async fn a_client_that_pins_its_pages_returns_to_the_chain_order() {
+    let mut fixture = Fixture::start().await;
+    let blocks = fixture.skip_payments();
+    fixture.get_page("/v1", 1, "").await;
+    for block in &blocks {
+        fixture.backfill_block(block).await;
+        fixture.include_transactions(&[]);
+    }
+    for (page, block) in [(1, &blocks[1]), (2, &blocks[0])] {
+        let expected = Vec::from_iter(list_created(block).into_iter().rev());
+        assert_eq!(fixture.get_page("/v1", page, "").await, expected);
+    }
+}
+
+#[tokio::test]
+async fn pages_without_a_block_form_one_list_across_a_restart_during_a_backfill() {
+    for prefix in ["/api/v0", "/v1"] {
+        let mut fixture = Fixture::start().await;
+        let blocks = fixture.skip_payments();
+        let first = fixture.get_page(prefix, 1, "").await;
+        fixture = fixture.restart().await;
+        for block in &blocks {
+            fixture.backfill_block(block).await;
+            fixture.include_transactions(&[]);
+        }
+        let second = fixture.get_page(prefix, 2, "").await;
+        assert_eq!(count_omitted([&first, &second], &blocks), 0, "{prefix}");
+    }
+}
+
+/// The migration gives the outputs of a history gap the position of the genesis outputs.
+#[tokio::test]
+async fn the_provisional_order_of_a_store_of_format_2_starts_at_the_genesis() {
+    let (network, directory) =
+        failed_scripts::unpack_node(include_bytes!("../released/0.1.0.tar.zst"));
+    {
+        let path = directory.path().join("store/tables");
+        let engine = fjall::Database::builder(path).open().unwrap();
+        let chain = engine.keyspace("chain", Default::default).unwrap();
+        // A history gap that ends with the confirmed block.
+        let gap = surge_crypto::codec::encode(&([(60, 68)], 0));
+        chain.insert([18], gap).unwrap();
+        let objects = engine.keyspace("objects", Default::default).unwrap();
+        for height in 60..68u64 {
+            objects
+                .remove([&[4][..], &height.to_be_bytes()].concat())
+                .unwrap();
+        }
+    }
+    let fixture = Fixture::start_in_directory(network, ApiConfig::default(), directory).await;
+    let heights = surge_storage::OutputOrder::default()
+        .select_unordered_heights(&fixture.database, fixture.view.tip());
+    assert_eq!(heights.unwrap(), 0..68);
+}

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use surge_protocol::{BlockData, testing::create_snapshot_import};
+
 use super::feed::connect_feed;
 use super::*;
 
@@ -147,4 +149,98 @@ async fn an_output_of_a_pruned_transaction_is_known_until_its_spender_is_pruned(
             .unwrap()
             .is_none()
     );
+}
+
+#[tokio::test]
+async fn a_pruned_node_describes_a_retained_block_that_a_snapshot_skipped() {
+    let mut fixture = Fixture::start().await;
+    let parent = fixture.network.create_payment(0);
+    let child = fixture.network.create_child(&parent);
+    fixture.include_transactions(&[&parent]);
+    fixture.prune_all_blocks().await;
+
+    fixture.include_transactions(&[&child]);
+    let blocks = std::mem::take(&mut fixture.view.unconfirmed);
+    let import = create_snapshot_import(&fixture.network.config, &fixture.view.confirmed, &blocks);
+    fixture.view.confirmed = import.target.clone();
+    let data = BlockData {
+        height: blocks[0].height,
+        body: blocks[0].body.clone(),
+        endorser_blocks: Vec::new(),
+    };
+    for record in [
+        Record::SnapshotImport(import),
+        Record::IndexSnapshotBlock(data),
+    ] {
+        fixture.database.write(&[record]).unwrap();
+    }
+    fixture.publish_view();
+    let path = format!("/api/v0/txs/{}", child.id());
+    assert_eq!(fixture.get_status_code(&format!("{path}/cbor")).await, 200);
+    let status_code = fixture.get_status_code(&format!("{path}/utxos")).await;
+    assert_eq!(
+        status_code, 200,
+        "status code of a retained transaction is {status_code}"
+    );
+
+    fixture.database.prune_history(1).unwrap();
+    fixture.database.sync().unwrap();
+    fixture
+        .restart()
+        .await
+        .get_json(&format!("{path}/utxos"))
+        .await;
+}
+
+#[tokio::test]
+async fn a_restart_keeps_the_spent_outputs_of_the_newest_confirmed_block() {
+    let mut fixture = Fixture::start().await;
+    let parent = fixture.network.create_payment(0);
+    let child = fixture.network.create_child(&parent);
+    fixture.include_transactions(&[&parent]);
+    fixture.prune_all_blocks().await;
+    fixture.include_transactions(&[&child]);
+    fixture.confirm_blocks(1);
+    fixture.database.sync().unwrap();
+    let path = format!("/api/v0/txs/{}/utxos", child.id());
+    let status = fixture.restart().await.get_status_code(&path).await;
+    assert_ne!(status, 410, "the input of a retained transaction is pruned");
+}
+
+#[tokio::test]
+async fn a_pruned_node_serves_the_datum_of_every_stored_output() {
+    let mut fixture = Fixture::start().await;
+    let [(unspent, _, address), (spent, ..)] = [0, 1].map(|index| fixture.create_mint(index, 10));
+    fixture.wait_for_history(&address, &[]).await;
+    fixture.include_transactions(&[&unspent, &spent]);
+    fixture.prune_all_blocks().await;
+    fixture.include_transactions(&[&fixture.create_burn(&spent)]);
+    fixture.confirm_blocks(1);
+    let hash = surge_ledger::Datum::Inline(&[7]).hash();
+    let path = format!("/api/v0/scripts/datum/{hash}/cbor");
+    let status_with_retained_spender = fixture.get_status_code(&path).await;
+    fixture.prune_all_blocks().await;
+    let status_codes = [
+        status_with_retained_spender,
+        fixture.get_status_code(&path).await,
+    ];
+    assert_eq!(
+        status_codes,
+        [200, 200],
+        "status codes of a stored datum are {status_codes:?}"
+    );
+}
+
+#[tokio::test]
+async fn a_pruned_node_serves_the_datum_of_an_output_that_a_retained_block_spends() {
+    let mut fixture = Fixture::start().await;
+    let (mint, _, address) = fixture.create_mint(0, 10);
+    fixture.wait_for_history(&address, &[]).await;
+    fixture.include_transactions(&[&mint]);
+    fixture.prune_all_blocks().await;
+    fixture.include_transactions(&[&fixture.create_burn(&mint)]);
+    fixture.confirm_blocks(1);
+    let hash = surge_ledger::Datum::Inline(&[7]).hash();
+    let path = format!("/api/v0/scripts/datum/{hash}/cbor");
+    assert_eq!(fixture.get_json(&path).await, json!({"cbor": "07"}));
 }

@@ -17,7 +17,7 @@ impl Fixture {
     }
 
     /// Restores a backup of this node into a new data directory.
-    async fn copy_data_directory(&self) -> TempDir {
+    pub async fn copy_data_directory(&self) -> TempDir {
         let request = self.begin_request(Method::GET, "/v1/admin/backup");
         let response = request.bearer_auth(ADMIN_TOKEN).send().await.unwrap();
         let (backup, directory) = (response.bytes().await.unwrap(), TempDir::new().unwrap());
@@ -226,4 +226,58 @@ async fn a_damaged_body_does_not_block_a_legacy_index() {
     let fixture = fixture.restart_with_legacy_index().await;
     assert_eq!(fixture.get_status_code("/v1/blocks/1/raw").await, 503);
     fixture.wait_for_history(&address, &[&mint]).await;
+}
+
+#[tokio::test]
+async fn pruned_blocks_of_another_chain_are_detected_in_an_index_without_hashes() {
+    let mut fixture = Fixture::start_with_admin_token().await;
+    let (mint, _, address) = fixture.create_mint(0, 10);
+    fixture.include_transactions(&[&mint]);
+    fixture.prune_all_blocks().await;
+    let fixture = fixture.restart_with_foreign_index().await;
+    let path = format!("/api/v0/addresses/{address}/transactions");
+    let wait_for_index = async { while fixture.get_status_code(&path).await == 503 {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), wait_for_index)
+        .await
+        .unwrap();
+    let response = send_request(fixture.begin_request(Method::GET, &path)).await;
+    assert_ne!(
+        response,
+        (200, json!([])),
+        "the history omits a confirmed transaction"
+    );
+}
+
+#[tokio::test]
+async fn a_wrong_pruned_block_in_an_index_without_hashes_keeps_the_history_below_it() {
+    let mut fixture = Fixture::start().await;
+    fixture.include_transactions(&[]);
+    fixture.include_transactions(&[&fixture.network.create_payment(0)]);
+    fixture.prune_all_blocks().await;
+    fixture.database.sync().unwrap();
+    fixture.database.close();
+    let index = surge_storage::HistoryIndex::open(&fixture.database.get_history_path()).unwrap();
+    index.set_base(0, std::iter::empty()).unwrap();
+    for _ in 0..fixture.view.confirmed.height {
+        index.append_block(&Default::default()).unwrap();
+    }
+    drop(index);
+    let fixture = fixture.restart().await;
+    let path = format!(
+        "/api/v0/addresses/{}/transactions?to=1",
+        fixture.network.wallet_address
+    );
+    let wait_for_index = async { while fixture.get_status_code(&path).await == 503 {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), wait_for_index)
+        .await
+        .unwrap();
+    assert_ne!(
+        fixture.get_status_code(&path).await,
+        410,
+        "the history below the wrong block is gone"
+    );
+    assert_eq!(
+        fixture.get_status_code(&path.replace("to=1", "to=2")).await,
+        410
+    );
 }

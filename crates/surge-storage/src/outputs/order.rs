@@ -37,6 +37,33 @@ struct ProvisionalOrder {
 pub struct OutputOrder(Mutex<Option<ProvisionalOrder>>);
 
 impl OutputOrder {
+    /// Reads the stored order. Also returns its `unordered_heights` if the node may have been listing
+    /// outputs in it when it stopped at `confirmed`, and an empty range otherwise.
+    pub fn recover(database: &Database, confirmed: &AppliedBlock) -> Result<(Self, Range<Height>)> {
+        let order = read_order(&database.opener.directory.store.join(FILE_NAME))?;
+        let next_height = confirmed.ledger.get_unpositioned_heights().next();
+        let was_in_use = confirmed.height <= order.max_listed_height
+            || next_height.is_some_and(|height| order.unordered_heights.contains(&height));
+        let heights = if was_in_use {
+            order.unordered_heights.clone()
+        } else {
+            0..0
+        };
+        Ok((Self(Some(order).into()), heights))
+    }
+
+    /// Makes the provisional order of the store at `store_path` start at the genesis block, for a
+    /// store that has the unpositioned outputs below `end_height` there.
+    pub(crate) fn store_from_genesis(store_path: &Path, end_height: Height) -> Result<()> {
+        let order = ProvisionalOrder {
+            unordered_heights: 0..end_height,
+            max_listed_height: 0,
+        };
+        replace_file(&store_path.join(FILE_NAME), |file| {
+            write_frame(file, &order)
+        })
+    }
+
     /// Returns the `unordered_heights` with which every list under `block` must be read.
     pub fn select_unordered_heights(
         &self,
@@ -52,7 +79,7 @@ impl OutputOrder {
         let mut heights = block.ledger.get_unpositioned_heights();
         // A lower end belongs to a block from before the latest import.
         if !heights.is_empty() && heights.end >= order.unordered_heights.end {
-            if heights.end == order.unordered_heights.end {
+            if heights.start < order.unordered_heights.end {
                 heights.start = heights.start.min(order.unordered_heights.start);
             }
             let extended = ProvisionalOrder {

@@ -268,6 +268,7 @@ fn backup_that_lacks_or_repeats_a_frame_is_refused() {
     let payments = fixture.create_payments(0..2);
     fixture.confirm_transactions(0, &payments[..1]);
     fixture.write_durably(&[create_admission(&payments[1], AdmissionStatus::Pending)]);
+    fixture.wait_for_outputs();
     let mut backup = Vec::new();
     fixture
         .database
@@ -302,14 +303,24 @@ fn backup_that_lacks_or_repeats_a_frame_is_refused() {
     assert!(is_refused(&[&frames[..=index], &frames[index..]].concat()));
 
     // The last frame of an earlier release has no checksum of the stream.
-    let index = find_frame(&crate::schema::Prefix::BlockHeight.join(fixture.tip.hash));
+    let id = payments[0].id().0.0;
+    let is_location_frame = |frame: &&[u8]| {
+        surge_crypto::codec::decode::<Vec<crate::runs::Entry>>(&frame[16..])
+            .is_ok_and(|entries| entries.iter().any(|entry| entry.key[1..] == id))
+    };
+    let indexes = [
+        find_frame(&crate::schema::Prefix::BlockHeight.join(fixture.tip.hash)),
+        frames.iter().position(is_location_frame).unwrap(),
+    ];
     let mut end = Vec::new();
     crate::frame::write_frame(&mut end, &(2, [(); 0])).unwrap();
     *frames.last_mut().unwrap() = &end;
     assert!(!is_refused(&frames));
-    assert!(is_refused(
-        &[&frames[..index], &frames[index + 1..]].concat()
-    ));
+    for index in indexes {
+        assert!(is_refused(
+            &[&frames[..index], &frames[index + 1..]].concat()
+        ));
+    }
 }
 
 #[test]
@@ -345,6 +356,23 @@ fn failed_restore_leaves_no_file() {
         assert_eq!(list_files(directory.path()), [""; 0].map(PathBuf::from));
     }
     restore_backup(&backup[..], directory.path(), &fixture.network.config).unwrap();
+}
+
+/// A kill runs no cleanup, so nothing may bind the directory to a genesis before the end.
+#[test]
+fn running_restore_has_written_no_format_file() {
+    struct CheckingSource(PathBuf);
+
+    impl std::io::Read for CheckingSource {
+        fn read(&mut self, _: &mut [u8]) -> std::io::Result<usize> {
+            assert!(!self.0.exists());
+            Ok(0)
+        }
+    }
+
+    let (fixture, directory) = (Fixture::new(), TempDir::new().unwrap());
+    let source = CheckingSource(directory.path().join("format"));
+    restore_backup(source, directory.path(), &fixture.network.config).unwrap_err();
 }
 
 #[test]

@@ -21,6 +21,7 @@ use crate::api::access::Client;
 use crate::api::chain::Chain;
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::history::{Match, Term};
+use crate::api::listing_order::PageKind;
 use crate::api::outputs::iter_unspent;
 use crate::api::paths::AssetPath;
 use crate::api::routes::SharedState;
@@ -256,7 +257,7 @@ pub async fn list_asset_addresses(
             chain.get_verified_tip()?,
             OutputKey::Asset(path.asset.clone()),
         );
-        let order = chain.select_listing_order(client.id, &key)?;
+        let order = chain.select_listing_order(tip, client.id, &key, PageKind::Unpinnable)?;
         let references = tip.ledger.iter_provisional_references(&key, order, false);
         let get_output = tip.ledger.create_output_lookup();
         for output in references.filter_map(|reference| get_output(&reference)) {

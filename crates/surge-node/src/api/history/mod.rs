@@ -14,7 +14,7 @@ use itertools::Itertools;
 use surge_consensus::Height;
 use surge_crypto::Hash28;
 use surge_protocol::TransactionLocation;
-use surge_storage::{HistoryIndex, IndexedBlock, Posting, Totals};
+use surge_storage::{HistoryIndex, IndexedBlock, IndexedRange, Posting, Totals};
 pub use terms::{Term, compute_totals, hash_transaction_terms};
 
 use super::access::Client;
@@ -38,7 +38,7 @@ pub struct Match {
 pub struct History<'a> {
     chain: &'a Chain<'a>,
     index: Arc<HistoryIndex>,
-    base_height: Height,
+    range: IndexedRange,
     unconfirmed: Vec<(Height, Arc<IndexedBlock>)>,
 }
 
@@ -67,7 +67,7 @@ impl Chain<'_> {
         Ok(History {
             chain: self,
             index,
-            base_height: range.base_height,
+            range,
             unconfirmed,
         })
     }
@@ -82,12 +82,12 @@ fn select_term<'a>(postings: &'a [Posting], term: &Hash28) -> &'a [Posting] {
 impl History<'_> {
     /// Fails with 410 if a block from `height` on was pruned before it was indexed.
     pub fn require_height(&self, height: Height) -> ApiResult<()> {
-        if height.max(1) > self.base_height {
+        if height.max(1) > self.range.base_height {
             return Ok(());
         }
         let message = format!(
             "this node has pruned the history up to height {}",
-            self.base_height
+            self.range.base_height
         );
         Err(ApiError::new(StatusCode::GONE, message))
     }
@@ -101,7 +101,9 @@ impl History<'_> {
         if *heights.end() > self.chain.view.confirmed.height {
             self.chain.require_evidence()?;
         }
-        self.require_height(*heights.start())?;
+        if !self.range.has_earlier_blocks(&heights) {
+            self.require_height(*heights.start())?;
+        }
         Ok(self.iter_indexed(term.compute_hash(), heights))
     }
 
@@ -115,13 +117,25 @@ impl History<'_> {
 
     /// Returns the newest transaction that matches `term`.
     pub fn find_newest(&self, term: &Term) -> ApiResult<Option<TransactionLocation>> {
-        match self
+        self.iter_newest_first(term).next().transpose()
+    }
+
+    /// Iterates backwards over the transactions that match `term`. It skips the blocks that the index
+    /// lacks, and then ends with 410.
+    pub fn iter_newest_first(
+        &self,
+        term: &Term,
+    ) -> impl Iterator<Item = ApiResult<TransactionLocation>> + use<'_> {
+        let matches = self
             .iter_indexed(term.compute_hash(), 0..=Height::MAX)
-            .next_back()
-        {
-            Some(result) => Ok(Some(result?.location)),
-            None => self.require_height(0).map(|()| None),
-        }
+            .rev();
+        let is_valid = |&TransactionLocation { height, .. }: &_| {
+            height > self.range.base_height
+                || self.range.earlier_heights.is_none()
+                || self.range.has_earlier_blocks(&(height..=height))
+        };
+        let locations = matches.map_ok(|found| found.location).filter_ok(is_valid);
+        locations.chain(self.require_height(0).err().map(Err))
     }
 
     /// Fails with 410 if the node has pruned a transaction from `min_height` on that matches any of `terms`.

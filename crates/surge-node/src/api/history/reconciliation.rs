@@ -3,14 +3,20 @@
 //! After a restore, or when the index has outlived its store, the index is ahead, and the chain can
 //! continue with other blocks. The index keeps those blocks until the confirmed chain contradicts them.
 
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use foldhash::HashMap;
+use itertools::Itertools;
 use surge_consensus::{AppliedBlock, Height};
-use surge_storage::{HistoryIndex, IndexedRange, StorageError};
+use surge_storage::{HistoryIndex, StorageError};
 
-use super::{Indexer, hash_transaction_terms};
+use super::{Indexer, Term, hash_transaction_terms};
 use crate::api::chain::Chain;
 use crate::api::error::ApiResult;
+
+/// Most transactions of a pruned block whose outputs are compared with the index.
+const MAX_SAMPLE_COUNT: u8 = 64;
 
 impl Indexer {
     /// Compares the index with the confirmed blocks of `chain`, and removes what differs.
@@ -32,14 +38,18 @@ impl Indexer {
         let max_height = range.height.min(previous.height);
         let mut compared_height = range.height.min(chain.view.confirmed.height);
         if get_indexed_hash(range.height)?.is_none() {
-            self.name_matching_block(
-                chain,
-                index,
-                IndexedRange {
-                    height: max_height,
-                    ..range
-                },
-            )?;
+            if range.base_height <= max_height {
+                let heights = range.base_height + 1..=max_height;
+                let wrong_height = self.find_wrong_block(chain, index, heights)?;
+                let height = wrong_height.map_or(max_height, |height| height - 1);
+                if wrong_height.is_some() && height < chain.store.get_pruned_height()? {
+                    skip_wrong_blocks(index, height, &chain.view.confirmed)
+                        .map_err(report_failure)?;
+                    return Ok(false);
+                }
+                let hash = chain.get_block_hash(height)?;
+                index.set_block_hash(height, hash).map_err(report_failure)?;
+            }
             compared_height = range.height;
         }
         if compared_height <= chain.view.confirmed.height
@@ -99,21 +109,18 @@ impl Indexer {
             }))
     }
 
-    /// Gives a hash to the last block of `range` up to which the index matches the store's
-    /// transactions. An index of an earlier release has no other evidence of its chain.
-    fn name_matching_block(
+    /// Returns the first of `heights`, which follow the base, at which the index differs from the
+    /// store's transactions. An index of an earlier release has no other evidence of its chain.
+    fn find_wrong_block(
         &self,
         chain: &Chain,
         index: &HistoryIndex,
-        range: IndexedRange,
-    ) -> ApiResult<()> {
-        if range.height < range.base_height {
-            return Ok(());
-        }
+        heights: RangeInclusive<Height>,
+    ) -> ApiResult<Option<Height>> {
         let report_failure = |error| self.report_failure(error);
         let pruned_height = chain.store.get_pruned_height()?;
-        let (mut matching_height, mut previous_count) = (range.base_height, 0);
-        for height in range.base_height + 1..=range.height {
+        let (mut wrong_height, mut previous_count) = (None, 0);
+        for height in heights.clone() {
             let count = index
                 .get_totals(height)
                 .map_err(report_failure)?
@@ -123,15 +130,72 @@ impl Indexer {
                 || (count.checked_sub(previous_count) == Some(expected)
                     && (height <= pruned_height || self.has_postings(chain, index, height)?));
             if !is_match {
+                wrong_height = Some(height);
                 break;
             }
-            (matching_height, previous_count) = (height, count);
+            previous_count = count;
         }
-        let hash = chain.get_block_hash(matching_height)?;
-        index
-            .set_block_hash(matching_height, hash)
-            .map_err(report_failure)
+        let end_height = wrong_height
+            .unwrap_or(heights.end() + 1)
+            .min(pruned_height + 1);
+        let earlier_height =
+            self.find_unindexed_output(chain, index, *heights.start()..end_height)?;
+        Ok(earlier_height.or(wrong_height))
     }
+
+    /// Returns the first of `heights` that created an unspent output without a posting of its address.
+    fn find_unindexed_output(
+        &self,
+        chain: &Chain,
+        index: &HistoryIndex,
+        mut heights: Range<Height>,
+    ) -> ApiResult<Option<Height>> {
+        let (mut sample_counts, mut wrong_height) = (HashMap::<Height, u8>::default(), None);
+        let mut outputs = (chain.view.confirmed.ledger.iter_outputs())
+            .dedup_by(|(left, _), (right, _)| left.transaction_id == right.transaction_id);
+        while !heights.is_empty()
+            && let Some((reference, output)) = outputs.next()
+        {
+            if let Some(location) = chain
+                .store
+                .get_transaction_location(&reference.transaction_id)?
+                && heights.contains(&location.height)
+                && let sample_count = sample_counts.entry(location.height).or_default()
+                && *sample_count < MAX_SAMPLE_COUNT
+            {
+                *sample_count += 1;
+                let term = Term::Address(output.address()).compute_hash();
+                let is_indexed = index
+                    .iter_postings(term, location.height..=location.height)
+                    .process_results(|mut postings| {
+                        postings.any(|(_, posting)| posting.transaction_index == location.index)
+                    });
+                if !is_indexed.map_err(|error| self.report_failure(error))? {
+                    (heights.end, wrong_height) = (location.height, Some(location.height));
+                }
+            }
+        }
+        Ok(wrong_height)
+    }
+}
+
+/// Continues `index` at `confirmed`, because its block after `max_valid_height` is wrong and pruned.
+fn skip_wrong_blocks(
+    index: &HistoryIndex,
+    max_valid_height: Height,
+    confirmed: &AppliedBlock,
+) -> Result<(), StorageError> {
+    tracing::error!(
+        max_valid_height,
+        confirmed.height,
+        "the history index has pruned blocks of another chain; continuing it at the confirmed block"
+    );
+    index.truncate_blocks(confirmed.height, std::iter::empty())?;
+    let outputs = confirmed.ledger.iter_outputs();
+    let owners = outputs.map(|(reference, output)| (reference, output.address()));
+    index.move_base(max_valid_height, confirmed.height, owners)?;
+    // Last, because this hash vouches for every block of the range.
+    index.set_block_hash(confirmed.height, confirmed.hash)
 }
 
 /// How far the index is known to agree with the confirmed chain.

@@ -6,7 +6,9 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, StreamExt};
+use surge_protocol::Problem;
 use surge_storage::StorageError;
 use tokio_util::io::{ReaderStream, SyncIoBridge};
 
@@ -26,30 +28,44 @@ pub struct BackupQuery {
 
 /// Streams a consistent copy of the store, which `surge restore` reads. It holds no keys.
 ///
-/// Answers 503 while the node has yet to fetch the transactions of a confirmed block.
+/// Answers 503 while the node has yet to fetch the transactions of a confirmed block, unless no peer
+/// supplies them (`backfill_stalled`). The header `Surge-Incomplete-Heights` names the blocks that a backup lacks.
 #[utoipa::path(get, path = "/v1/admin/backup", tag = "operations", params(BackupQuery), responses((status = 200, content_type = "application/octet-stream")))]
 pub async fn get_backup(
     State(state): SharedState,
     Extension(client): Extension<Client>,
     Query(query): Query<BackupQuery>,
-) -> ApiResult<Body> {
+) -> ApiResult<Response> {
     if !client.is_admin {
         return Err(ApiError::new(
             StatusCode::FORBIDDEN,
             "this route requires the node's `api.admin_token`",
         ));
     }
-    if !query.allow_incomplete {
-        let database = state.database.clone();
-        let check =
-            tokio::task::spawn_blocking(move || database.read()?.require_complete_history());
-        check.await?.map_err(|error| match error {
-            StorageError::IncompleteHistory(_) => ApiError::unavailable(format!(
+    let is_stalled = |problem: &Problem| matches!(problem, Problem::BackfillStalled(_));
+    let allows_incomplete =
+        query.allow_incomplete || state.get_view().readiness.problems().iter().any(is_stalled);
+    let database = state.database.clone();
+    let heights = tokio::task::spawn_blocking(move || database.read()?.get_incomplete_heights());
+    let header = match heights.await?? {
+        heights if heights.is_empty() => None,
+        heights if allows_incomplete => {
+            tracing::warn!(
+                ?heights,
+                "the backup lacks the transactions of these heights"
+            );
+            Some([(
+                "surge-incomplete-heights",
+                format!("{}-{}", heights.start, heights.end - 1),
+            )])
+        }
+        heights => {
+            let error = StorageError::IncompleteHistory(heights);
+            return Err(ApiError::unavailable(format!(
                 "{error}; retry later, or pass `allow_incomplete=true`"
-            )),
-            error => error.into(),
-        })?;
-    }
+            )));
+        }
+    };
     let (reader, writer) = tokio::io::duplex(PIPE_BYTES);
     let sink = io::BufWriter::with_capacity(PIPE_BYTES, SyncIoBridge::new(writer));
     let task = tokio::task::spawn_blocking(move || {
@@ -57,7 +73,7 @@ pub async fn get_backup(
         database.write_backup_with(
             sink,
             || state.indexer.open_index(database),
-            query.allow_incomplete,
+            allows_incomplete,
         )
     });
     // A failure aborts the response, so the client cannot mistake a partial backup for a whole one.
@@ -67,7 +83,6 @@ pub async fn get_backup(
             .map_err(io::Error::other)?;
         Ok(bytes::Bytes::new())
     });
-    Ok(Body::from_stream(
-        ReaderStream::with_capacity(reader, PIPE_BYTES).chain(outcome.into_stream()),
-    ))
+    let chunks = ReaderStream::with_capacity(reader, PIPE_BYTES).chain(outcome.into_stream());
+    Ok((header, Body::from_stream(chunks)).into_response())
 }

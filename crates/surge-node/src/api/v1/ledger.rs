@@ -185,7 +185,14 @@ fn find_committee(chain: &Chain, snapshot_index: u64) -> ApiResult<Arc<Committee
     }
     let pools = chain.store.get_stake_snapshot(snapshot_index)?;
     let pools = pools.ok_or_else(|| {
-        ApiError::not_found(format!("the chain has no stake snapshot {snapshot_index}"))
+        match snapshot_index < chain.view.confirmed.praos.context().snapshot_index {
+            true => {
+                ApiError::unavailable(format!("this node lacks stake snapshot {snapshot_index}"))
+            }
+            false => {
+                ApiError::not_found(format!("the chain has no stake snapshot {snapshot_index}"))
+            }
+        }
     })?;
     Ok(Arc::new(Committee::new(
         &pools,

@@ -1,4 +1,4 @@
-//! Expected failures: each test asserts the correct behaviour for a known issue of the README.
+//! A history index in an incomplete backup, and with a damaged journal.
 
 use std::fs;
 
@@ -31,7 +31,6 @@ fn create_history_index(fixture: &mut Fixture) -> HistoryIndex {
 }
 
 #[test]
-#[should_panic(expected = "the backup was restored without its history posting")]
 fn backup_of_an_earlier_release_that_lacks_a_history_posting_is_refused() {
     let mut fixture = Fixture::new();
     let index = Arc::new(create_history_index(&mut fixture));
