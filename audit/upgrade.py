@@ -17,7 +17,7 @@ from wallet import Wallet
 EPOCH_LENGTH_SLOTS = 240
 ACTIVATION_TIMEOUT_S = 300
 RESTART_INTERVAL_S = 8
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 
 
 def confirm_forfeiture(audit: Audit) -> str | None:

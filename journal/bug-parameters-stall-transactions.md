@@ -17,7 +17,10 @@ removed their overload. The quarter is just below their rate, and leaves their w
 
 **Cost.** None under the default parameters.
 
-**What remains.** At a very low budget rate, one entry node cannot fill the ranking blocks. A transaction above `work.max_body_ns` that no EB can carry,
+**Protocol version 4** refuses a genesis or proposal with `max_transaction_work` above `work.max_body_ns` or `work.max_eb_ns`. A proposal that changes only the version is exempt,
+because older releases enact it whatever the values are. `parameters_let_each_lane_carry_the_costliest_transaction` failed before that rule.
+
+**What remains.** At a very low budget rate, one entry node cannot fill the ranking blocks. With values from an earlier version, a transaction above `work.max_body_ns` that no EB can carry,
 such as one with a certificate, is still admitted and never lands.
 
 **Tests.** `tests/mempool/parameters.rs` in `surge-protocol`. Both tests failed before the fix.

@@ -12,12 +12,18 @@ chain's. The chain learns that counter two epochs later, and `rotate-kes` raises
 records which registered VRF key they replace. No other keys replace registered ones. An option such as `--replace-keys`
 was rejected, because it breaks the documented recovery and ends up in scripts.
 
-**Still open.** The chain does not say when keys were made, and a command sees only the tip. A second tester registered replaced keys
-while the recovery was pending, from a file built before it, and after the pool had retired. By argument, a copy of `keys.json` and
-`pool.json` from between a recovery and its first update can undo a second recovery too. A complete fix needs a ledger rule
-that orders a pool's keys, and so a protocol version; it was not attempted for lack of time.
-`a_file_that_was_built_before_a_recovery_does_not_register_the_replaced_keys` is expected to fail.
+**The ledger rule.** A command sees only the tip. A second tester, a model, registered replaced keys while the recovery was pending,
+from a file built before it, and after the pool had retired. From protocol version 4, the ledger records fingerprints of each pool's last eight VRF
+and node keys, and refuses any but the newest. The record outlives a retirement, for the 1,000 pools that retired last: at most 190 kB, by calculation.
 
-**Cost.** Keys that an earlier release recovered and did not register must be recovered again.
+A generation number in each update was considered. It would also order keys that were never registered, but every client would have to send it, and
+an offline machine could only take it from its clock.
 
-**Test.** `keys_that_a_recovery_has_replaced_are_not_registered_again` in `crates/surge-cli/tests/cli/key_files.rs`.
+**Limits.** Versions 1 to 3 keep their rules, so there only the command checks. The ledger does not know keys that were replaced before version 4, or those of a
+recovery that never landed.
+
+**Cost.** Keys that an earlier release recovered and did not register must be recovered again. A pool cannot return to a replaced key on purpose. The stake
+state has one more optional field, which is absent before version 4, so stored states need no migration.
+
+**Tests.** `keys_that_a_recovery_has_replaced_are_not_registered_again` in `crates/surge-cli/tests/cli/key_files.rs`, and
+`crates/surge-ledger/tests/ledger/pool_keys.rs`, whose tests all failed before the rule.

@@ -45,6 +45,14 @@ pub enum GenesisError {
         "`parameters.work` must be present exactly if `parameters.protocol_version` is at least 2"
     )]
     WorkLimitsPresence,
+    #[error(
+        "`{name}` is {actual}; it must be at least `ledger.execution.max_transaction_work`, {minimum}"
+    )]
+    WorkLimitTooLow {
+        name: &'static str,
+        actual: u64,
+        minimum: u64,
+    },
     #[error("no pool has stake")]
     NoStake,
     #[error(transparent)]
@@ -105,6 +113,11 @@ impl Genesis {
 
     /// Validates the pools and returns the block of height 0. `config` is from [`Self::build_config`].
     pub fn build_block(&self, config: &ChainConfig) -> Result<Arc<AppliedBlock>, GenesisError> {
+        for pool in &self.ledger.pools {
+            pool.keys
+                .check_version(pool.id, self.parameters.protocol_version)
+                .map_err(surge_ledger::StateError::InvalidPool)?;
+        }
         let ledger = LedgerState::from_genesis(&self.ledger)?;
         let validators = ValidatorSet::new(
             config,
@@ -140,6 +153,7 @@ impl Genesis {
         check_consensus(consensus)?;
         check_lane(lane)?;
         check_parameters(parameters)?;
+        check_transaction_work(parameters)?;
         ledger.check_funds()?;
         let transaction_ids = BTreeSet::from_iter(ledger.index_entries().into_keys());
         let hashed_fields = (
@@ -259,6 +273,29 @@ pub(crate) fn check_parameters(parameters: &Parameters) -> Result<(), GenesisErr
         check_field!(work.max_eb_ns, MIN_BATCH_WORK..=MAX_WORK);
         check_field!(work.budget_depth_ns, work.max_eb_ns..=MAX_WORK);
         check_field!(work.budget_rate_ns_s, 1..=MAX_WORK);
+    }
+    Ok(())
+}
+
+/// From protocol version 4, checks that each lane can carry the costliest valid transaction.
+pub(crate) fn check_transaction_work(parameters: &Parameters) -> Result<(), GenesisError> {
+    if parameters.protocol_version >= ProtocolVersion::V4
+        && let Some(execution) = &parameters.ledger.execution
+    {
+        let (work, minimum) = (parameters.get_work_limits(), execution.max_transaction_work);
+        for (name, actual) in [
+            ("work.max_body_ns", work.max_body_ns),
+            ("work.max_eb_ns", work.max_eb_ns),
+        ] {
+            ensure!(
+                actual >= minimum,
+                GenesisError::WorkLimitTooLow {
+                    name,
+                    actual,
+                    minimum
+                }
+            );
+        }
     }
     Ok(())
 }

@@ -65,6 +65,7 @@ mod parameters;
 mod praos;
 mod stake;
 mod time;
+mod version_endorsement;
 mod vote;
 
 pub use announcement::{
@@ -103,4 +104,5 @@ pub use praos::{
 };
 pub use stake::{EpochContext, StakeDistribution, StakeSnapshot};
 pub use time::Timestamp;
+pub use version_endorsement::VersionEndorsement;
 pub use vote::{Certificate, CertificateError, Vote, VoteSubject, verify_votes};

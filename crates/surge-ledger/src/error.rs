@@ -164,6 +164,11 @@ pub enum StakeError {
         key_name: &'static str,
         owner: PoolId,
     },
+    #[error("pool {pool_id} has replaced this {key_name}, and cannot register it again")]
+    ReplacedKey {
+        key_name: &'static str,
+        pool_id: PoolId,
+    },
     #[error(
         "a transaction that registers pool keys has {actual} bytes, the minimum is {minimum}; pad it with metadata"
     )]

@@ -124,23 +124,3 @@ fn a_new_pool_on_an_old_chain_has_a_kes_key_for_the_current_period() {
     workspace.run("pool create --dir cold --genesis genesis.json", 0);
     assert_eq!(get_start_period("cold"), 66);
 }
-
-#[test]
-#[should_panic(expected = "replaced keys were submitted")]
-fn a_file_that_was_built_before_a_recovery_does_not_register_the_replaced_keys() {
-    let wallet = StubWallet::new();
-    wallet.create_pool();
-    let workspace = &wallet.workspace;
-    let arguments = format!("pool update --dir pool --build update.json {POOL_TERMS}");
-    wallet.run_command(&start_node_with_pool(&wallet, "pool"), &arguments, 0);
-    workspace.run("transaction sign --dir pool update.json", 0);
-    copy_pool_file(&wallet, "cold.skey", "recovered");
-    workspace.run("pool recover --dir recovered --genesis genesis.json", 0);
-    let url = start_node_with_pool(&wallet, "recovered");
-    let mut command =
-        workspace.create_command(&format!("transaction submit update.json --api-url {url}"));
-    assert!(
-        !command.output().unwrap().status.success(),
-        "replaced keys were submitted"
-    );
-}

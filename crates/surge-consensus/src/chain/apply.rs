@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use surge_ledger::{Epoch, Lane, LedgerDiff, LedgerState, Slot, verify_transactions};
+use surge_ledger::{
+    Epoch, Lane, LedgerDiff, LedgerState, ProtocolVersion, Slot, verify_transactions,
+};
 
 use crate::endorser_block::apply_endorser_block;
 use crate::parameter_update::enact_proposal;
@@ -170,11 +172,14 @@ fn execute_header(
         // A pool that has just retired still has stake in this epoch, so its endorsement counts.
         let changed = enact_proposal(&parent.ledger, context, parent.praos.context().epoch);
         let parameters = changed.map_or_else(|| context.parameters.clone(), Arc::new);
-        praos.next_validators = Some(ValidatorSet::new(
-            config,
-            ledger.get_pool_stakes(),
-            parameters,
-        ));
+        let mut pools = ledger.get_pool_stakes();
+        // Only a block shifts the snapshots, so one that elects no leader would end the chain.
+        if context.parameters.protocol_version >= ProtocolVersion::V4
+            && pools.iter().all(|pool| pool.stake == 0)
+        {
+            pools = context.stake.pools().to_vec();
+        }
+        praos.next_validators = Some(ValidatorSet::new(config, pools, parameters));
     }
     Ok((praos, ledger))
 }

@@ -16,6 +16,8 @@ mod genesis;
 mod known_issues;
 mod parameter_updates;
 mod praos;
+mod retirement;
+mod version_endorsements;
 mod write_sets;
 mod zero_withdrawals;
 

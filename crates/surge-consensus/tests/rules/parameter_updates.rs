@@ -162,3 +162,27 @@ fn the_endorsement_of_a_retiring_pool_counts_as_long_as_its_stake() {
     assert_eq!(tip.praos.context().stake.total_stake(), 500);
     assert_eq!(tip.praos.context().parameters.budget_rate_bytes_s, NEW_RATE);
 }
+
+#[test]
+fn parameters_let_each_lane_carry_the_costliest_transaction() {
+    let changes = [
+        ("ledger.execution.max_transaction_work".into(), 100_000_000),
+        ("work.max_body_ns".into(), 100_000_000),
+    ];
+    let parameters = Parameters::new(ChainRule::Pipelined);
+    let parameters = parameters.apply_changes(&changes.into()).unwrap();
+    for name in ["work.max_body_ns", "work.max_eb_ns"] {
+        let changes = [(name.into(), 99_999_999)].into();
+        let error = parameters.apply_changes(&changes).unwrap_err();
+        assert!(error.to_string().contains(name), "{error}");
+
+        let released = parameters.clone().with_version(ProtocolVersion::V3);
+        let released = released.apply_changes(&changes).unwrap();
+        // A release without version 4 enacts this proposal too.
+        let upgraded = released.apply_changes(&[("protocol_version".into(), 4)].into());
+        assert_eq!(
+            upgraded.unwrap(),
+            released.with_version(ProtocolVersion::V4)
+        );
+    }
+}

@@ -68,7 +68,10 @@ fn get_stake_predicates(error: &StakeError) -> &'static [&'static str] {
         PoolCostTooLow { .. } => &["StakePoolCostTooLowPOOL"],
         PoolMetadataHashTooLong(_) => &["PoolMetadataHashTooBig"],
         WrongRetirementEpoch { .. } => &["StakePoolRetirementWrongEpochPOOL"],
-        DuplicateKey { .. } | KeyRegistrationTooSmall { .. } | InvalidPossessionProof { .. } => &[],
+        DuplicateKey { .. }
+        | ReplacedKey { .. }
+        | KeyRegistrationTooSmall { .. }
+        | InvalidPossessionProof { .. } => &[],
     }
 }
 

@@ -95,6 +95,16 @@ impl StakeAction {
         }
     }
 
+    /// Returns the pool that the action registers, retires or updates.
+    pub(super) fn get_acting_pool(&self) -> Option<PoolId> {
+        match self {
+            Self::RegisterPool { pool_id, .. }
+            | Self::RetirePool { pool_id, .. }
+            | Self::UpdatePool { pool_id, .. } => Some(*pool_id),
+            _ => None,
+        }
+    }
+
     /// Verifies the proofs of possession that the action carries.
     pub(crate) fn verify_proofs(&self, transaction_size: usize) -> Result<(), StakeError> {
         let Self::UpdatePool {

@@ -33,6 +33,7 @@ impl StakeState {
             }
             self.advance_pool(pool_id, pool, epoch);
         }
+        self.evict_key_histories();
         total_coin - self.deposits - self.rewards
     }
 

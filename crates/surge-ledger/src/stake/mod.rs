@@ -10,6 +10,7 @@ mod fixed_point;
 mod fixture;
 mod hashed_map;
 mod joint_endorsement;
+mod key_history;
 mod nominal_flows;
 mod pool_update;
 mod pools;
@@ -20,6 +21,7 @@ pub use action::{Margin, PoolParameters, StakeAction};
 use hashed_map::HashedMap;
 pub use joint_endorsement::JOINT_ENDORSEMENT_LABEL;
 pub(crate) use joint_endorsement::{JointEndorsement, decode_joint_endorsement};
+use key_history::KeyHistory;
 use minicbor::{CborLen, Decode, Encode};
 pub(crate) use pool_update::{MIN_KEY_REGISTRATION_BYTES, decode_pool_update, encode_pool_update};
 pub use pool_update::{POOL_METADATA_LABEL, ParameterProposal, PoolKeyRegistration, PoolUpdate};
@@ -28,7 +30,8 @@ pub use pools::{PoolStake, PoolStatus};
 use surge_crypto::{Hash32, codec};
 
 use crate::{
-    Coin, Credential, Epoch, GenesisPool, LedgerParameters, PoolId, StakeError, StateError,
+    Coin, Credential, Epoch, GenesisPool, LedgerParameters, PoolId, ProtocolVersion, StakeError,
+    StateError,
 };
 
 /// The lovelace outside the UTxO set. Together with it, they always sum to the genesis supply.
@@ -54,6 +57,7 @@ pub(crate) struct StakeFlows {
 pub(crate) struct StakeEnvironment<'a> {
     pub parameters: &'a LedgerParameters,
     pub epoch: Epoch,
+    pub protocol_version: ProtocolVersion,
     pub get_utxo_stake: &'a dyn Fn(&Credential) -> Coin,
 }
 
@@ -71,6 +75,9 @@ pub(crate) struct StakeState {
     pub deposits: Coin,
     #[n(4)]
     pub rewards: Coin,
+    /// Absent, also from the encoding and the hash, until a pool acts under protocol version 4.
+    #[n(5)]
+    key_histories: Option<HashedMap<PoolId, KeyHistory>>,
 }
 
 impl StakeState {
@@ -100,7 +107,9 @@ impl StakeState {
             self.pools.digest(),
             self.delegations.digest(),
         ];
-        Hash32::digest(&codec::encode(&(maps, self.deposits, self.rewards)))
+        let mut content = codec::encode(&(maps, self.deposits, self.rewards));
+        content.extend(self.key_histories.iter().flat_map(|map| map.digest().0));
+        Hash32::digest(&content)
     }
 
     /// Applies `actions` in order. After an error the state is partly updated and must be dropped.
@@ -116,7 +125,15 @@ impl StakeState {
         let mut flows = StakeFlows::default();
         for action in actions {
             let before = self.get_locked_coin();
-            self.apply_action(action, environment)?;
+            match action.get_acting_pool() {
+                Some(pool_id) if environment.protocol_version >= ProtocolVersion::V4 => {
+                    // The keys from a genesis or an earlier version are not recorded yet.
+                    self.record_pool_keys(pool_id)?;
+                    self.apply_action(action, environment)?;
+                    self.record_pool_keys(pool_id)?;
+                }
+                _ => self.apply_action(action, environment)?,
+            }
             let after = self.get_locked_coin();
             flows.deposited += after.saturating_sub(before);
             flows.released += before.saturating_sub(after);
@@ -169,7 +186,12 @@ impl StakeState {
             StakeAction::RetirePool { pool_id, epoch } => {
                 self.schedule_retirement(pool_id, *epoch, environment)
             }
-            StakeAction::UpdatePool { pool_id, update } => self.update_pool(pool_id, update),
+            StakeAction::UpdatePool { pool_id, update } => {
+                if let PoolUpdate::Keys(keys) = update {
+                    keys.check_version(*pool_id, environment.protocol_version)?;
+                }
+                self.update_pool(pool_id, update)
+            }
         }
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use surge_crypto::{Hash32, bls, codec, ed25519};
 
 use crate::cbor::{self, MAX_CHUNK_BYTES};
-use crate::{Epoch, PoolId, StakeAction, StakeError};
+use crate::{Epoch, PoolId, ProtocolVersion, StakeAction, StakeError};
 
 /// The metadata label reserved for a pool update ("surge" on a telephone keypad).
 pub const POOL_METADATA_LABEL: u64 = 78_743;
@@ -80,6 +80,23 @@ impl PoolKeyRegistration {
             node_key,
             node_key_proof: node_secret.sign(message.as_ref()),
         }
+    }
+
+    /// From version 4, refuses a node key of small order, whose proof anyone can make.
+    pub fn check_version(
+        &self,
+        pool_id: PoolId,
+        version: ProtocolVersion,
+    ) -> Result<(), StakeError> {
+        if version >= ProtocolVersion::V4
+            && self.node_key.check_points(&self.node_key_proof).is_err()
+        {
+            return Err(StakeError::InvalidPossessionProof {
+                key_name: "node key",
+                pool_id,
+            });
+        }
+        Ok(())
     }
 
     /// Verifies both proofs for the pool with `pool_id`.

@@ -53,7 +53,7 @@ pub(super) struct Pool {
     #[n(4)]
     voting_key: Option<bls::PublicKey>,
     #[n(5)]
-    node_key: Option<ed25519::PublicKey>,
+    pub node_key: Option<ed25519::PublicKey>,
     #[n(6)]
     pub pending_parameters: Option<PoolParameters>,
     #[n(7)]

@@ -278,6 +278,7 @@ impl LedgerBatch {
         let environment = StakeEnvironment {
             parameters: &self.parameters,
             epoch: self.context.epoch,
+            protocol_version: self.context.protocol_version,
             // Accounts hold their stake as of the start of the batch until `finish` adds its change.
             get_utxo_stake: &|credential| self.view.get_stake(credential),
         };

@@ -1,6 +1,6 @@
 //! Expected failures: each test asserts the correct behaviour for a known issue of the README.
 
-use surge_crypto::{Hash32, bls, codec, ed25519};
+use surge_crypto::codec;
 
 use crate::fixture::*;
 
@@ -49,33 +49,5 @@ fn joint_endorsement_of_version_3_keeps_releases_in_agreement_under_version_2() 
         endorse_version_3(&mut chain, &GENESIS_POOLS),
         0,
         "the state differs from that of a release without version 3"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the identity point is registered as a node key")]
-fn node_key_of_small_order_is_refused() {
-    let pool_seed = GENESIS_POOLS[0];
-    let (pool_id, voting_secret) = (get_pool_id(pool_seed), bls::SecretKey::from_seed(&[60; 32]));
-    // The identity point and a zero scalar are that point's signature on every message.
-    let node_key = ed25519::PublicKey(std::array::from_fn(|index| u8::from(index == 0)));
-    let node_key_proof = ed25519::Signature(std::array::from_fn(|index| u8::from(index == 0)));
-    let voting_key = voting_secret.public_key();
-    let message = Hash32::digest_parts(
-        "surge/pool-key-possession/v1",
-        &[pool_id.0.as_ref(), &voting_key.to_bytes(), &node_key.0],
-    );
-    let update = PoolUpdate::Keys(Box::new(PoolKeyRegistration {
-        voting_key,
-        voting_key_proof: voting_secret.sign(message.as_ref()),
-        node_key,
-        node_key_proof,
-    }));
-    let result = Chain::new().submit(&[pool_seed], |builder| {
-        builder.add_stake_action(StakeAction::UpdatePool { pool_id, update })
-    });
-    assert!(
-        result.is_err(),
-        "the identity point is registered as a node key"
     );
 }

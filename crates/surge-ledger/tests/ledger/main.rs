@@ -14,6 +14,7 @@ mod decoding;
 mod fixture;
 mod known_issues;
 mod plutus;
+mod pool_keys;
 mod properties;
 mod rules;
 mod stake;

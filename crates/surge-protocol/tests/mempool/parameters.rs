@@ -9,6 +9,7 @@ use crate::node::*;
 #[test]
 fn transaction_with_more_work_than_a_body_switches_the_lane_on() {
     let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {
+        genesis.reset_to_version(surge_ledger::ProtocolVersion::V3);
         let execution = genesis.parameters.ledger.execution.as_mut().unwrap();
         execution.max_transaction_work = 100_000_000;
         execution.max_step_units = 40_000_000_000;
@@ -69,6 +70,7 @@ fn the_lowest_budget_rate_leaves_ranking_blocks_usable() {
 fn transactions_that_fit_no_body_do_not_hide_a_cheaper_payment() {
     const COSTLY_COUNT: usize = 300;
     let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {
+        genesis.reset_to_version(surge_ledger::ProtocolVersion::V3);
         let execution = genesis.parameters.ledger.execution.as_mut().unwrap();
         execution.max_transaction_work = 100_000_000;
         execution.max_step_units = 40_000_000_000;
