@@ -122,7 +122,7 @@ pub(super) enum LaneState {
 }
 
 /// The bundle bytes that the network can certify per second.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct CapacityEstimator {
     /// May exceed the release ceiling, because clipping each burst of certificates would bias it.
     bytes_per_s: f64,

@@ -10,6 +10,9 @@ use surge_ledger::{Coin, ProtocolVersion};
 use super::{MempoolMessage, fees::FeeLevel, lane::TARGET_WAIT};
 use crate::{Effects, PeerId, PeerInfo, Priority};
 
+/// Number of dialed peers with stake from which inbound peers are not needed for a sample.
+const MIN_SAMPLE_COUNT: usize = 4;
+
 /// What other components have measured of this node's load.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct HostLoad {
@@ -194,10 +197,13 @@ impl WaitReports {
             .count()
     }
 
-    /// Iterates over the reports of this node and of its peers with stake.
+    /// Iterates over the reports of this node and of its peers with stake. Pools with little stake can
+    /// fill the inbound slots, so those count only while the dialed peers are too few.
     fn iter_reports(&self) -> impl Iterator<Item = WaitReport> {
+        let needs_inbound = self.count_dialed_peers(|_| true) < MIN_SAMPLE_COUNT;
         (self.peers.values())
-            .filter_map(|state| state.has_stake.then_some(state.report))
+            .filter(move |state| state.has_stake && (state.is_outbound || needs_inbound))
+            .map(|state| state.report)
             .chain([self.own])
     }
 

@@ -23,12 +23,22 @@ pub(super) const MAX_OUTAGE: Duration = Duration::from_secs(80);
 /// The gain varies by up to this factor around 1 while the network is saturated.
 pub(super) const GAIN_TOLERANCE: f64 = 4.0;
 
+/// A period without a certificate that began while the quorum was reported as slow.
+#[derive(Debug)]
+struct SlowPause {
+    start_time: Timestamp,
+    last_report_time: Timestamp,
+    /// The estimator at `start_time`.
+    estimator: CapacityEstimator,
+}
+
 #[derive(Debug)]
 pub(super) struct LaneMonitor {
     limits: MempoolLimits,
     pub waits: WaitReports,
     pub drain_meter: DrainMeter,
     estimator: CapacityEstimator,
+    slow_pause: Option<SlowPause>,
     backlog: Backlog,
     uncertified_bytes: u64,
     /// The bundles that were sealed before this time are certified or skipped.
@@ -53,6 +63,7 @@ impl LaneMonitor {
             waits: WaitReports::default(),
             drain_meter: DrainMeter::default(),
             estimator: CapacityEstimator::new(&limits),
+            slow_pause: None,
             backlog: Backlog::default(),
             uncertified_bytes: 0,
             drain_horizon: now,
@@ -127,6 +138,7 @@ impl LaneMonitor {
         } else if drain.certified_bytes > 0 {
             self.drain_time = now;
         }
+        self.update_slow_pause(drain.certified_bytes);
         let is_saturated = now.duration_since(self.unsaturated_time) > normal_delay / 2;
         let is_late = !self.get_certification_lag().is_zero();
         let state = if self.waits.is_quorum_slow() && self.count_backlog_bytes() > 0 {
@@ -159,6 +171,27 @@ impl LaneMonitor {
         }
         self.estimator
             .add_sample(&self.limits, state, interval, drain.certified_bytes);
+    }
+
+    /// A pause that outlasts the reports of a slow quorum was an outage, and so reveals no capacity.
+    fn update_slow_pause(&mut self, certified_bytes: u64) {
+        let (now, normal_delay) = (self.now, self.limits.certification_delay);
+        if certified_bytes > 0 || self.count_backlog_bytes() == 0 {
+            self.slow_pause = None;
+        } else if self.waits.is_quorum_slow() {
+            let pause = self.slow_pause.get_or_insert_with(|| SlowPause {
+                start_time: now,
+                last_report_time: now,
+                estimator: self.estimator.clone(),
+            });
+            pause.last_report_time = now;
+        } else if let Some(pause) =
+            (self.slow_pause).take_if(|pause| pause.last_report_time + normal_delay < now)
+            && now < pause.start_time + MAX_OUTAGE
+        {
+            self.estimator = pause.estimator;
+            self.outage_credit = (self.outage_credit).max(now.duration_since(pause.start_time));
+        }
     }
 
     pub fn update_waits(&mut self, interval: Duration, selection_horizon: Timestamp) {

@@ -337,7 +337,11 @@ fn only_most_of_the_dialed_peers_can_raise_the_common_floor() {
 
 /// Returns the fee that a node with a backlog recommends, after only its inbound peers have reported
 /// `ordinary_surplus`.
-pub fn measure_recommended_fee(ordinary_surplus: Coin) -> Coin {
+fn measure_recommended_fee(ordinary_surplus: Coin) -> Coin {
+    measure_fee_with_dialed_peers(ordinary_surplus, 6)
+}
+
+pub fn measure_fee_with_dialed_peers(ordinary_surplus: Coin, dialed_count: u64) -> Coin {
     let network = create_slow_network();
     let mut node = TestNode::new(&network);
     let report = WaitReport {
@@ -345,6 +349,9 @@ pub fn measure_recommended_fee(ordinary_surplus: Coin) -> Coin {
         ..WaitReport::default()
     };
     report_from_pools(&network, &mut node, 16, 6..16, report);
+    for index in dialed_count..6 {
+        node.mempool.remove_peer(&mut node.effects, PeerId(index));
+    }
     node.advance_seconds(2);
     assert!(count_admitted(&mut node, 0..400) > 0);
     node.get_metric("mempool_fee_per_byte")
@@ -353,4 +360,39 @@ pub fn measure_recommended_fee(ordinary_surplus: Coin) -> Coin {
 #[test]
 fn the_largest_reported_surplus_does_not_abort_a_node() {
     assert!(measure_recommended_fee(Coin::MAX) >= measure_recommended_fee(0));
+}
+
+#[test]
+fn inbound_pools_alone_cannot_raise_the_recommended_fee() {
+    assert_eq!(
+        measure_recommended_fee(1_000_000),
+        measure_recommended_fee(0),
+        "inbound peers changed mempool_fee_per_byte"
+    );
+}
+
+/// The quorum is lost for 40 s. The reports of a slow quorum end after 20 s.
+#[test]
+fn a_lost_quorum_admits_again_once_peers_stop_reporting_a_slow_cpu() {
+    let [control_count, admitted_count] = [false, true].map(|has_slow_peers| {
+        let network = create_slow_network();
+        let mut node = TestNode::new(&network);
+        let report = WaitReport {
+            has_slow_peers,
+            ..WaitReport::default()
+        };
+        for (seconds, report) in [(0..20, report), (20..40, WaitReport::default())] {
+            report_from_pools(&network, &mut node, 6, 0..6, report);
+            for second in seconds {
+                count_admitted(&mut node, 8 * second..8 * second + 8);
+                node.advance_seconds(1);
+            }
+        }
+        count_admitted(&mut node, 1_000..1_008)
+    });
+    assert_eq!(control_count, 8);
+    assert_eq!(
+        admitted_count, 8,
+        "payments were refused after the reports had ended"
+    );
 }
