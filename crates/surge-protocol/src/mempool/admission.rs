@@ -12,6 +12,7 @@ use super::{
     lifecycle::RECHECK_INTERVAL,
     local::{Entry, Rank, Stage},
     pending::{Conflict, TrackedTransactions, Verdict},
+    postponement::Submission,
     replacement::Resolution,
     scripts::Submitter,
     validation::{Ancestors, Purpose},
@@ -21,6 +22,12 @@ use crate::{ClientKey, Effects, Output, SubmissionId, SubmitError};
 pub(super) const OVERLOADED: SubmitError = SubmitError::Overloaded {
     retry_after: Duration::from_secs(5),
 };
+
+/// The refusal for lack of the work budget, which refills within a second.
+pub(super) const WORK_EXHAUSTED: SubmitError = SubmitError::Overloaded {
+    retry_after: WORK_RETRY_DELAY,
+};
+const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Mempool {
     /// Answers a client with [`Output::SubmitResult`]: `Ok` only once the transaction is durable.
@@ -35,22 +42,59 @@ impl Mempool {
             let result = Err(OVERLOADED);
             return effects.emit(Output::SubmitResult { id, result });
         }
-        if !self.defer_admission(effects, Submitter::Client(client, id), &transaction) {
-            self.finish_submission(effects, id, transaction);
+        let submission = Submission::new(effects.now, id, client, transaction);
+        if self.postponed.has_predecessor(&submission)
+            || !self.defer_submission(effects, &submission)
+        {
+            self.finish_submission(effects, submission);
         }
     }
 
-    /// Continues [`Self::submit`] once no script needs to run.
-    pub(super) fn finish_submission(
+    /// See [`Self::defer_admission`].
+    pub(super) fn defer_submission(
         &mut self,
         effects: &mut Effects,
-        id: SubmissionId,
-        transaction: Arc<VerifiedTransaction>,
-    ) {
+        submission: &Submission,
+    ) -> bool {
+        let submitter = Submitter::Client(submission.client, submission.id);
+        self.defer_admission(effects, submitter, &submission.transaction)
+    }
+
+    /// Continues [`Self::submit`] once no script needs to run.
+    pub(super) fn finish_submission(&mut self, effects: &mut Effects, submission: Submission) {
+        if self.postponed.has_predecessor(&submission) || !self.try_submission(effects, &submission)
+        {
+            match self.postponed.is_full() {
+                true => self.refuse_submission(
+                    effects,
+                    submission.id,
+                    &submission.transaction,
+                    OVERLOADED,
+                ),
+                false => self.postponed.push_submission(submission),
+            }
+        }
+    }
+
+    /// Answers `submission`, or returns false if it must wait for the work budget.
+    pub(super) fn try_submission(
+        &mut self,
+        effects: &mut Effects,
+        submission: &Submission,
+    ) -> bool {
+        let (id, transaction) = (submission.id, &submission.transaction);
         match self.admit_transaction(effects, transaction.clone()) {
             Ok(()) => self.answer_submission(effects, id, Ok(())),
-            Err(error) => self.refuse_submission(effects, id, &transaction, error),
+            Err(SubmitError::Overloaded {
+                retry_after: WORK_RETRY_DELAY,
+            }) if effects.now < submission.deadline && !self.postponed.is_full() => {
+                // The attempt was counted as a refusal.
+                self.counters.refused -= 1;
+                return false;
+            }
+            Err(error) => self.refuse_submission(effects, id, transaction, error),
         }
+        true
     }
 
     /// Answers submission `id` with `error`, as far as the node knows that the chain lacks `transaction`.
@@ -181,7 +225,7 @@ impl Mempool {
             // An input was missing when its scripts were due to run.
             Ok(_) if self.scripts.is_unchecked(&transaction) => Err(OVERLOADED),
             Ok(work) => self.enqueue_transaction(effects, transaction, work, ancestors),
-            Err(TransactionError::BatchWorkExceeded { .. }) => Err(OVERLOADED),
+            Err(TransactionError::BatchWorkExceeded { .. }) => Err(WORK_EXHAUSTED),
             Err(error) => Err(error.into()),
         };
         self.counters.refused += u64::from(matches!(
@@ -266,7 +310,7 @@ impl Mempool {
         let mut resolution = self.resolve_conflicts(now, &transaction, rank, &ancestors)?;
         self.check_ancestry(now, &transaction, &ancestors)?;
         let conflict = self.find_order_conflict(now, &transaction, Purpose::Admission);
-        if let Some(Conflict { input, spender }) = conflict.map_err(|_| OVERLOADED)? {
+        if let Some(Conflict { input, spender }) = conflict.map_err(|_| WORK_EXHAUSTED)? {
             if !self.has_bundled_copy(&transaction) {
                 return Err(SubmitError::Conflict(format!(
                     "pending transaction {spender} must precede it, but spends {input}, which it reads"

@@ -1,20 +1,75 @@
 //! Refuses a transaction that no order of blocks can apply together with its pending ancestors.
 
 use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
 use surge_consensus::Timestamp;
-use surge_ledger::{LedgerBatch, OutputReference, TransactionId, VerifiedTransaction};
+use surge_ledger::{
+    LedgerBatch, OutputReference, Slot, TransactionError, TransactionId, VerifiedTransaction,
+};
 
 use super::{
     Mempool,
-    admission::OVERLOADED,
+    admission::WORK_EXHAUSTED,
+    batches::Views,
     local::{LocalTransactions, Stage},
-    pending::{Conflict, ListedTransactions, WorkExhausted},
+    pending::{BundleIndex, Conflict, ListedTransactions, WorkExhausted},
     validation::{Ancestors, Purpose, TraversalBudget},
 };
 use crate::SubmitError;
 
+/// Most entries of a [`StakeCache`].
+const MAX_CACHED_COUNT: usize = 256;
+
+/// The batches in which transactions were valid after the stake actions of their pending ancestors,
+/// so that a chain takes linear time. They hold for one slot and one live branch.
+#[derive(Debug, Default)]
+pub(super) struct StakeCache(HashMap<(Slot, TransactionId), LedgerBatch>);
+
+impl StakeCache {
+    pub fn insert_batch(&mut self, slot: Slot, id: TransactionId, batch: LedgerBatch) {
+        if self.0.len() >= MAX_CACHED_COUNT {
+            self.0.clear();
+        }
+        self.0.insert((slot, id), batch);
+    }
+}
+
+/// Calls `check` with `batch`. If `transaction` breaks a stake rule there, and `budget` permits, calls
+/// it again after the stake actions of the ancestors that `get_pending` returns.
+pub(super) fn check_after_ancestors<'a, T>(
+    batch: &LedgerBatch,
+    transaction: &'a VerifiedTransaction,
+    get_pending: impl Fn(&TransactionId) -> Option<&'a VerifiedTransaction>,
+    budget: &mut TraversalBudget,
+    check: impl Fn(&LedgerBatch) -> Result<T, TransactionError>,
+) -> Result<T, TransactionError> {
+    let result = check(batch);
+    if !matches!(result, Err(TransactionError::Stake(_))) {
+        return result;
+    }
+    let mut batch = batch.clone();
+    list_ancestors(transaction, get_pending, budget)
+        .and_then(|ancestors| assume_stake_actions(&mut batch, ancestors, budget))
+        .map_or(result, |()| check(&batch))
+}
+
+fn assume_stake_actions(
+    batch: &mut LedgerBatch,
+    ancestors: Vec<&VerifiedTransaction>,
+    budget: &mut TraversalBudget,
+) -> Result<(), WorkExhausted> {
+    for ancestor in ancestors {
+        if ancestor.has_stake_actions() {
+            budget.charge_work(ancestor.get_application_work())?;
+            batch.assume_stake_actions(ancestor);
+        }
+    }
+    Ok(())
+}
+
 impl Mempool {
     /// Applies to `batch` the stake actions of the pending ancestors, if those of `transaction` depend on them.
+    /// Returns whether it did.
     pub(super) fn apply_pending_stake_actions(
         &mut self,
         now: Timestamp,
@@ -22,10 +77,10 @@ impl Mempool {
         transaction: &VerifiedTransaction,
         untracked: &Ancestors,
         purpose: Purpose,
-    ) -> Result<(), WorkExhausted> {
+    ) -> Result<bool, WorkExhausted> {
         let version = self.get_parameters().protocol_version;
         if untracked.is_empty() && !self.local.may_affect_stake_actions(transaction) {
-            return Ok(());
+            return Ok(false);
         }
         // Batchers chain withdrawals of zero, for which a traversal each would be quadratic.
         if transaction.is_endorsable(version)
@@ -36,22 +91,31 @@ impl Mempool {
                 .check_withdrawals(transaction)
                 .is_ok()
         {
-            return Ok(());
+            return Ok(false);
         }
+        let (local, slot) = (&self.local, self.config.get_slot(now));
         self.validator.run_traversal(now, purpose, |budget| {
-            for ancestor in list_ancestors(
-                &self.local,
-                untracked,
-                transaction,
-                Stage::is_unselected,
-                budget,
-            )? {
-                if !ancestor.is_endorsable(version) {
-                    budget.charge_work(ancestor.get_application_work())?;
-                    batch.assume_stake_actions(ancestor);
+            let get_pending = |id: &_| find_pending(local, untracked, id, Stage::is_unselected);
+            // While each has one pending parent, the batch of the last covers all other ancestors.
+            let mut path = Vec::<&VerifiedTransaction>::new();
+            let mut ancestors = loop {
+                let child = path.last().copied().unwrap_or(transaction);
+                budget.charge_lookups(child.iter_dependencies().count())?;
+                let parents = (child.iter_dependencies())
+                    .filter_map(|input| get_pending(&input.transaction_id))
+                    .dedup_by(|first, second| first.id() == second.id());
+                let Ok(parent) = parents.exactly_one() else {
+                    break list_ancestors(transaction, get_pending, budget)?;
+                };
+                path.push(parent);
+                if let Some(cached) = self.stake_cache.0.get(&(slot, parent.id())) {
+                    batch.clone_from(cached);
+                    path.reverse();
+                    break path;
                 }
-            }
-            Ok(())
+            };
+            ancestors.retain(|ancestor| !ancestor.is_endorsable(version));
+            assume_stake_actions(batch, ancestors, budget).map(|()| true)
         })
     }
 
@@ -78,9 +142,16 @@ impl Mempool {
         let conflict = self
             .validator
             .run_traversal(now, Purpose::Admission, |budget| {
-                find_ancestry_conflict(&self.local, untracked, transaction, budget)
+                find_ancestry_conflict(
+                    &self.local,
+                    &self.views,
+                    self.pool.index(),
+                    untracked,
+                    transaction,
+                    budget,
+                )
             });
-        match conflict.map_err(|WorkExhausted| OVERLOADED)? {
+        match conflict.map_err(|WorkExhausted| WORK_EXHAUSTED)? {
             Some(Conflict { input, spender }) => Err(SubmitError::Conflict(format!(
                 "its pending ancestor {spender} spends {input}, which this transaction or another ancestor also needs"
             ))),
@@ -89,20 +160,78 @@ impl Mempool {
     }
 }
 
+/// Returns transaction `id` if it is in `untracked` or in a matching stage.
+fn find_pending<'a>(
+    local: &'a LocalTransactions,
+    untracked: &'a Ancestors,
+    id: &TransactionId,
+    is_match: fn(Stage) -> bool,
+) -> Option<&'a VerifiedTransaction> {
+    let entry = local.get_entry(id).filter(|entry| is_match(entry.stage));
+    Some(
+        entry
+            .map(|entry| &entry.transaction)
+            .or(untracked.get(id))?,
+    )
+}
+
 fn find_ancestry_conflict(
     local: &LocalTransactions,
+    views: &Views,
+    bundles: &BundleIndex,
     untracked: &Ancestors,
     transaction: &VerifiedTransaction,
     budget: &mut TraversalBudget,
 ) -> Result<Option<Conflict>, WorkExhausted> {
-    let mut ancestors = list_ancestors(local, untracked, transaction, Stage::is_suspended, budget)?;
-    // Active transactions do not conflict with each other, so they matter only as rivals of the rest.
-    let has_active_rival = (ancestors.iter().chain([&transaction]))
-        .flat_map(|transaction| transaction.iter_dependencies())
-        .filter_map(|reference| local.get_spender(reference))
-        .any(|id| !untracked.is_empty() || local.may_precede(id, transaction));
-    if has_active_rival {
-        ancestors = list_ancestors(local, untracked, transaction, Stage::is_unselected, budget)?;
+    let get_suspended = |id: &_| find_pending(local, untracked, id, Stage::is_suspended);
+    let mut ancestors = list_ancestors(transaction, get_suspended, budget)?;
+    // Active and announced transactions do not conflict with each other, so they matter only as rivals of the rest.
+    let active_rival_ids = Vec::from_iter(
+        (ancestors.iter().chain([&transaction]))
+            .flat_map(|transaction| transaction.iter_dependencies())
+            .filter_map(|reference| local.get_spender(reference)),
+    );
+    let has_announced_rival = ancestors.iter().any(|ancestor| {
+        (views.iter_uncommitted()).any(|batch| batch.find_spent_input(ancestor).is_some())
+    });
+    if has_announced_rival
+        || !active_rival_ids.is_empty()
+            && (!untracked.is_empty()
+                || local.may_precede(active_rival_ids, transaction, budget)?)
+    {
+        let get_uncommitted = |id: &_| {
+            find_pending(local, untracked, id, Stage::is_unselected).or_else(|| {
+                let batch = (views.iter_uncommitted())
+                    .find(|batch| has_announced_rival && batch.contains(id))?;
+                // A copy with the other `is_valid` flag has other inputs.
+                let is_applied = |copy: &&VerifiedTransaction| {
+                    (copy.inputs().iter()).all(|input| batch.diff.get_spender(input) == Some(*id))
+                };
+                let mut copies = bundles.iter_copies(*id).map(|copy| &**copy.transaction);
+                find_pending(local, untracked, id, Stage::is_selected)
+                    .or_else(|| copies.find(is_applied))
+            })
+        };
+        ancestors = list_ancestors(transaction, get_uncommitted, budget)?;
+    }
+    if has_announced_rival {
+        // The node may lack the bytes of that rival.
+        let dependencies = (ancestors.iter().chain([&transaction]))
+            .flat_map(|transaction| transaction.iter_dependencies());
+        let parent_ids = HashSet::from_iter(dependencies.map(|input| input.transaction_id));
+        for (ancestor, batch) in ancestors
+            .iter()
+            .cartesian_product(Vec::from_iter(views.iter_uncommitted()))
+        {
+            for &input in ancestor.inputs() {
+                if let Some(spender) = batch.diff.get_spender(&input)
+                    && spender != ancestor.id()
+                    && parent_ids.contains(&spender)
+                {
+                    return Ok(Some(Conflict { input, spender }));
+                }
+            }
+        }
     }
     let mut spenders = HashMap::<OutputReference, TransactionId>::default();
     for ancestor in ancestors {
@@ -118,13 +247,10 @@ fn find_ancestry_conflict(
     }))
 }
 
-/// Returns the ancestors of `transaction` through those that are in `untracked` or in a matching stage.
-/// Parents precede children.
+/// Returns the ancestors of `transaction` through those that `get_pending` returns. Parents precede children.
 fn list_ancestors<'a>(
-    local: &'a LocalTransactions,
-    untracked: &'a Ancestors,
     transaction: &'a VerifiedTransaction,
-    is_match: fn(Stage) -> bool,
+    get_pending: impl Fn(&TransactionId) -> Option<&'a VerifiedTransaction>,
     budget: &mut TraversalBudget,
 ) -> Result<Vec<&'a VerifiedTransaction>, WorkExhausted> {
     let mut stack = vec![(transaction, transaction.iter_dependencies())];
@@ -135,8 +261,7 @@ fn list_ancestors<'a>(
             stack.pop();
             continue;
         };
-        let entry = local.get_entry(id).filter(|entry| is_match(entry.stage));
-        if let Some(parent) = entry.map(|entry| &entry.transaction).or(untracked.get(id))
+        if let Some(parent) = get_pending(id)
             && visited_ids.insert(id)
         {
             budget.charge_lookups(parent.iter_dependencies().count())?;

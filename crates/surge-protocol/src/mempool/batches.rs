@@ -31,6 +31,15 @@ pub(super) struct AppliedBatch<'a> {
 }
 
 impl<'a> AppliedBatch<'a> {
+    fn from_body(block: &'a AppliedBlock) -> Self {
+        Self {
+            id: BatchId::Body(block.hash),
+            diff: &block.body_diff,
+            manifest: None,
+            bundle_bytes: 0,
+        }
+    }
+
     fn from_endorser_block(id: AnnouncementId, eb: &'a ValidatedEb) -> Self {
         Self {
             id: BatchId::EndorserBlock(id),
@@ -79,12 +88,7 @@ pub(super) fn iter_block_batches(
     blocks: &[Arc<AppliedBlock>],
 ) -> impl DoubleEndedIterator<Item = AppliedBatch<'_>> {
     let batches = blocks.iter().flat_map(|block| {
-        let body = AppliedBatch {
-            id: BatchId::Body(block.hash),
-            diff: &block.body_diff,
-            manifest: None,
-            bundle_bytes: 0,
-        };
+        let body = AppliedBatch::from_body(block);
         let committed = block.endorser_blocks.iter();
         committed
             .map(|applied| AppliedBatch::from_endorser_block(applied.id, &applied.eb))
@@ -136,6 +140,13 @@ impl Views {
 
     pub fn find_applied_batch(&self, id: &TransactionId) -> Option<AppliedBatch<'_>> {
         self.iter_unconfirmed().rfind(|batch| batch.contains(id))
+    }
+
+    /// Does what [`Self::find_applied_batch`] does, but skips the committed EBs, which are many.
+    pub fn find_uncommitted_or_body(&self, id: &TransactionId) -> Option<AppliedBatch<'_>> {
+        let bodies =
+            (self.chain.unconfirmed.iter().rev()).map(|block| AppliedBatch::from_body(block));
+        (self.iter_uncommitted().chain(bodies)).find(|batch| batch.contains(id))
     }
 
     /// Returns whether an unconfirmed batch or a confirmed output shows that `transaction` has landed.

@@ -87,8 +87,8 @@ impl Mempool {
         self.local.set_bundle_time(&id, effects.now);
     }
 
-    /// Tracks the ancestors of `transaction` that an uncommitted EB has, as far as their bytes are in
-    /// memory and the work budget permits. A restart may lose that EB.
+    /// Tracks the ancestors of `transaction` that an uncommitted EB or an unconfirmed body has, as far
+    /// as their bytes are in memory and the work budget permits. A restart may lose that batch.
     pub(super) fn track_announced_ancestors(
         &mut self,
         effects: &Effects,
@@ -98,7 +98,8 @@ impl Mempool {
         while let Some(child) = stack.pop() {
             for id in child.iter_dependencies().map(|input| &input.transaction_id) {
                 if self.local.get_entry(id).is_none()
-                    && let Some(batch) = views.iter_uncommitted().find(|batch| batch.contains(id))
+                    && let Some(batch) = views.find_uncommitted_or_body(id)
+                    && !self.stored.is_included(batch, id)
                     && self.validator.has_budget(effects.now, Purpose::Admission)
                     && let Some(parent) = self.find_applied_copy(batch, id)
                 {

@@ -11,8 +11,7 @@ use foldhash::{HashMap, fast::RandomState};
 use indexmap::{IndexMap, IndexSet};
 use surge_consensus::Timestamp;
 use surge_ledger::{
-    Coin, Credential, Output, OutputReference, Slot, StakeAction, TransactionId,
-    VerifiedTransaction,
+    Coin, Credential, OutputReference, Slot, StakeAction, TransactionId, VerifiedTransaction,
 };
 
 use super::{
@@ -289,10 +288,9 @@ impl TrackedTransactions for LocalTransactions {
         self.entries.contains_key(id)
     }
 
-    fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        let entry = self.get_entry(&reference.transaction_id);
-        let parent = entry.filter(|entry| entry.is_recorded && entry.stage.is_unselected())?;
-        parent.transaction.get_output(reference.index)
+    fn get_pending(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
+        let entry = self.get_entry(id)?;
+        (entry.is_recorded && entry.stage.is_unselected()).then_some(&entry.transaction)
     }
 }
 
@@ -310,8 +308,11 @@ impl ListedTransactions for LocalTransactions {
         self.index.spenders.get(reference).copied()
     }
 
-    fn may_have_children(&self, id: TransactionId) -> bool {
-        self.iter_children(id).next().is_some()
+    fn iter_listed_children(
+        &self,
+        id: TransactionId,
+    ) -> Option<impl Iterator<Item = TransactionId>> {
+        Some(self.iter_children(id))
     }
 
     fn iter_readers(&self, reference: OutputReference) -> impl Iterator<Item = TransactionId> {

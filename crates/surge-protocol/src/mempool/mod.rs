@@ -39,6 +39,7 @@ mod metrics;
 mod pacer;
 mod pending;
 mod pool;
+mod postponement;
 mod recovery;
 mod release;
 mod replacement;
@@ -168,6 +169,8 @@ pub struct Mempool {
     copy_requests: copies::CopyRequests,
     publication: Option<status::Publication>,
     validator: validation::Validator,
+    stake_cache: ancestry::StakeCache,
+    postponed: postponement::PostponedSubmissions,
     scripts: scripts::ScriptChecks,
 
     // How many of them it admits and releases.
@@ -200,6 +203,8 @@ impl Mempool {
             copy_requests: Default::default(),
             publication: None,
             validator: Default::default(),
+            stake_cache: Default::default(),
+            postponed: Default::default(),
             flow: AdmissionController::new(effects.now, effects.limits.mempool),
             fee_floor: FeeFloor::default(),
             traffic: TrafficMeter::default(),
@@ -326,6 +331,7 @@ impl Mempool {
             self.reload_expiries(effects);
             self.release_transactions(effects);
         }
+        self.resume_submissions(effects);
         self.handle_script_deadlines(effects);
         self.claims
             .flush_claims(effects, &self.local, self.flow.lane.get_retry_timeout());
@@ -421,6 +427,7 @@ impl Mempool {
     ) {
         let previous = std::mem::replace(&mut self.views, Views { chain, branch });
         self.validator.transitioned_ledger = None;
+        self.stake_cache = Default::default();
         // The controller adds the backlog to the live branch, so both must be of the same moment.
         self.next_backlog_time = effects.now;
         self.update_parameters(effects);

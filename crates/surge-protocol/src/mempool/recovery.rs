@@ -20,7 +20,7 @@ use surge_ledger::{
 
 use super::{
     JobOutput, Mempool, MempoolJobResult,
-    batches::{BatchId, Change, Views, iter_block_batches},
+    batches::{AppliedBatch, BatchId, Change, Views, iter_block_batches},
     evicted::ExpiryLimits,
     evicted_index::ExpirySummary,
     expiry::{FinalOutcome, FinalityCheck, Outcomes},
@@ -79,6 +79,13 @@ impl StoredAdmissions {
             self.spends
                 .extend(spends.map(|(input, index)| (*input, ids[index])));
         }
+    }
+
+    /// Returns whether transaction `id` of `batch` has an admission that is only on disk.
+    pub fn is_included(&self, batch: AppliedBatch, id: &TransactionId) -> bool {
+        let index = batch.diff.transaction_ids().get_index_of(id);
+        (self.included_indexes.get(&batch.id).zip(index))
+            .is_some_and(|(indexes, index)| indexes.contains(&(index as u32)))
     }
 
     fn update_unreadable_spenders(&mut self) {

@@ -26,6 +26,7 @@ use super::{
     lane::MAX_WAIT,
     local::Verification,
     pool::CHECK_INTERVAL,
+    postponement::Submission,
     validation::{MAX_TRANSACTION_WORK, Purpose},
     work_queue::WorkQueue,
 };
@@ -465,9 +466,10 @@ impl Mempool {
         result: Result<Arc<VerifiedTransaction>, (Arc<VerifiedTransaction>, SubmitError)>,
     ) {
         match (submitter, result) {
-            (Submitter::Client(_, id), Ok(transaction)) => {
-                self.finish_submission(effects, id, transaction)
-            }
+            (Submitter::Client(client, id), Ok(transaction)) => self.finish_submission(
+                effects,
+                Submission::new(effects.now, id, client, transaction),
+            ),
             (Submitter::Client(_, id), Err((transaction, error))) => {
                 self.refuse_submission(effects, id, &transaction, error)
             }

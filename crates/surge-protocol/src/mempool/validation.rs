@@ -128,11 +128,15 @@ impl Mempool {
         purpose: Purpose,
     ) -> Result<Work, TransactionError> {
         let mut batch = self.begin_validation(effects, transaction);
-        self.apply_pending_stake_actions(effects.now, &mut batch, transaction, ancestors, purpose)
+        let has_assumed_actions = self
+            .apply_pending_stake_actions(effects.now, &mut batch, transaction, ancestors, purpose)
             .map_err(|WorkExhausted| TransactionError::BatchWorkExceeded {
                 actual: transaction.get_stateless_work(),
                 remaining: 0,
             })?;
+        // A suspended parent may lack an ancestor.
+        let reusable_batch =
+            (has_assumed_actions && !self.has_suspended_parent(transaction)).then(|| batch.clone());
         if !self.validator.has_budget(effects.now, purpose) {
             let other_work = transaction.get_stateless_work() - transaction.get_application_work();
             batch.set_work_limit(other_work.saturating_add(ORDINARY_WORK));
@@ -148,6 +152,10 @@ impl Mempool {
         });
         self.validator
             .charge_work(effects.now, purpose, batch.consumed_work());
+        if let (Some(batch), Ok(_)) = (reusable_batch, &result) {
+            let slot = self.get_slot(effects);
+            self.stake_cache.insert_batch(slot, transaction.id(), batch);
+        }
         result
     }
 

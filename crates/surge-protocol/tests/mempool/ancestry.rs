@@ -1,6 +1,9 @@
 //! A transaction is admitted only if some order of blocks can apply it with its pending ancestors.
 
-use surge_protocol::SubmitError;
+use surge_protocol::{
+    SubmitError,
+    mempool::{FeedEvent, PendingFeed},
+};
 
 use crate::node::*;
 
@@ -103,6 +106,88 @@ fn a_long_chain_may_read_what_an_unrelated_transaction_spends() {
     let network = create_network();
     let mut node = TestNode::new(&network);
     node.submit_transaction(&network.create_payment(0)).unwrap();
+    let (mut parent, (reference, output)) = (network.create_payment(1), &network.funds[0]);
+    for _ in 0..1_000 {
+        node.submit_transaction(&parent).unwrap();
+        parent = network
+            .sign_transaction(begin_child(&[&parent]).add_reference_input(*reference, output));
+    }
+}
+
+#[test]
+fn a_child_of_both_sides_of_a_conflict_is_refused_if_an_eb_has_one_side() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let rivals = [100, 200].map(|fee_percent| create_bid(&network, 0, fee_percent));
+    node.submit_transaction(&rivals[0]).unwrap();
+    node.announce_endorser_block(&network.create_endorser_block(0, &rivals[1..]));
+    let child = network.sign_transaction(begin_child(&rivals.each_ref()));
+    assert!(
+        node.submit_transaction(&child).is_err(),
+        "the child was admitted"
+    );
+}
+
+#[test]
+fn the_feed_reports_the_conflict_of_transactions_that_read_each_others_input() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let mut feed = PendingFeed::new(&node.pending);
+    node.receive_transactions(&[0, 1].map(|index| {
+        let (reference, output) = &network.funds[1 - index];
+        network.sign_transaction(
+            network
+                .begin_payment(index)
+                .add_reference_input(*reference, output),
+        )
+    }));
+    node.process_outputs();
+    let events = feed.collect_events(&node.pending, &network.config, node.get_slot());
+    for events in [events, feed.list_initial_events()] {
+        let inputs = events.iter().filter_map(|event| match event {
+            FeedEvent::Conflict(subject, conflict) => {
+                assert_eq!(subject.transaction.reference_inputs(), [conflict.input]);
+                Some(conflict.input)
+            }
+            _ => None,
+        });
+        assert_eq!(std::collections::BTreeSet::from_iter(inputs).len(), 2);
+    }
+}
+
+#[test]
+fn a_descendant_of_both_sides_is_refused_if_an_eb_has_one_side_and_its_child() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [loser, winner] = [100, 200].map(|fee_percent| create_bid(&network, 0, fee_percent));
+    let announced = [
+        winner.clone(),
+        network.create_child(&winner),
+        network.create_payment(1),
+    ];
+    node.submit_transaction(&loser).unwrap();
+    let data = network.create_endorser_block(0, &announced);
+    node.add_bundle(data.bundles[0].clone());
+    node.announce_endorser_block(&data);
+    let [conflicting, unrelated] =
+        [1, 2].map(|index| network.sign_transaction(begin_child(&[&loser, &announced[index]])));
+    assert_conflict(&mut node, &conflicting);
+    node.submit_transaction(&unrelated).unwrap();
+}
+
+#[test]
+fn a_long_chain_may_read_what_a_transaction_with_a_child_and_a_read_spends() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let (reference, output) = &network.funds[2];
+    let spender = network.sign_transaction(
+        network
+            .begin_payment(0)
+            .add_reference_input(*reference, output),
+    );
+    node.submit_transaction(&spender).unwrap();
+    node.submit_transaction(&network.create_child(&spender))
+        .unwrap();
     let (mut parent, (reference, output)) = (network.create_payment(1), &network.funds[0]);
     for _ in 0..1_000 {
         node.submit_transaction(&parent).unwrap();

@@ -294,20 +294,24 @@ fn costly_transactions_have_a_work_budget_that_ordinary_ones_do_not_need() {
     let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
     let mut node = TestNode::new(&network);
     let costly = Vec::from_iter((0..60).map(|index| create_costly(&network, index)));
-    let is_refused = |transaction: &Transaction| {
-        matches!(
-            node.submit_transaction(transaction),
-            Err(SubmitError::Overloaded { .. })
-        )
+    let is_postponed = |transaction: &Transaction| {
+        let (id, client) = (
+            surge_protocol::SubmissionId(0),
+            surge_protocol::ClientKey(0),
+        );
+        (node.mempool).submit(&mut node.effects, id, client, transaction.clone());
+        node.process_outputs();
+        node.answers.pop().is_none()
     };
-    let refused_index = costly.iter().position(is_refused).unwrap();
+    let admitted_count = costly.iter().position(is_postponed).unwrap() as u64;
+    assert_eq!(node.get_metric("mempool_admitted_total"), admitted_count);
+    assert_eq!(count_admitted(&mut node, 100..200), 100);
     assert_eq!(
         node.get_metric("mempool_admitted_total"),
-        refused_index as u64
+        admitted_count + 100
     );
-    assert_eq!(count_admitted(&mut node, 100..200), 100);
     node.advance_seconds(1);
-    node.submit_transaction(&costly[refused_index]).unwrap();
+    assert!(matches!(node.answers[..], [Ok(())]));
 }
 
 #[test]

@@ -126,6 +126,8 @@ fn a_bundled_parent_with_the_wrong_flag_is_never_listed() {
     node.add_body(&[&parent]);
     node.submit_transaction(&network.sign_transaction(begin_child(&[&parent])))
         .unwrap();
+    // An earlier release did not record a parent that a block had.
+    node.store.admissions.remove(&parent.id());
     node.restart_mempool();
     node.roll_back_chain();
     node.restart_mempool();

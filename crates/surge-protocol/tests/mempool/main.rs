@@ -13,6 +13,7 @@ mod node;
 mod parameters;
 mod peers;
 mod pending;
+mod postponement;
 mod read_errors;
 mod recovery;
 mod refusals;

@@ -62,6 +62,7 @@ fn evicted_expiry_is_read_again_after_a_failure() {
     node.add_body(&[&parent]);
     node.submit_transaction(&orphan).unwrap();
     // After the restart, the node has no copy of the parent.
+    node.store.admissions.remove(&parent.id());
     node.restart_mempool();
     node.roll_back_chain();
     node.restart_mempool();

@@ -179,3 +179,32 @@ fn a_load_lasts_until_the_scripts_of_its_admissions_have_run() {
     assert!(node.pending.is_complete());
     assert_eq!(node.list_pending(), [mint.id()]);
 }
+
+#[test]
+fn an_expiry_becomes_final_although_a_crash_interrupts_the_rollback_of_a_foreign_parent() {
+    assert_orphan_becomes_final_after_crash(|node, parent| node.add_body(&[parent]));
+}
+
+pub fn assert_orphan_becomes_final_after_crash(include_parent: fn(&mut TestNode, &Transaction)) {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    let child = network.create_child(&parent);
+    include_parent(&mut node, &parent);
+    node.submit_transaction(&child).unwrap();
+    let synced_admissions = node.store.admissions.clone();
+    node.chain.unconfirmed.clear();
+    node.add_body(&[&create_bid(&network, 0, 200)]);
+    node.store.admissions = synced_admissions;
+    node.restart_mempool();
+    node.set_problems([]);
+    for _ in 0..3 {
+        node.add_body(&[]);
+        node.confirm_tip();
+        node.advance_seconds(60);
+    }
+    assert!(
+        node.get_expiry(&child).unwrap().is_final,
+        "the expiry of the child is not final"
+    );
+}

@@ -163,6 +163,9 @@ fn an_evicted_expiry_becomes_final_or_pending() {
         node.submit_transaction(orphan).unwrap();
     }
     // After the restart, the node has no copy of the parents.
+    for parent in &parents {
+        node.store.admissions.remove(&parent.id());
+    }
     node.restart_mempool();
     node.roll_back_chain();
     node.restart_mempool();

@@ -337,3 +337,48 @@ pub fn assert_expiry_without_bytes_becomes_final(inject_fault: fn(&mut TestNode)
         );
     }
 }
+
+#[test]
+fn a_bundled_child_that_needs_the_certificate_of_its_pending_parent_is_listed() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let registration =
+        network.sign_transaction(add_registration(network.begin_payment(0), &network));
+    let action = StakeAction::Delegate {
+        credential: network.wallet_address.payment_credential(),
+        pool_id: network.pools[0].genesis_pool.id,
+    };
+    let delegation =
+        network.sign_transaction(begin_child(&[&registration]).add_stake_action(action));
+    node.receive_transactions(&[registration.clone(), delegation.clone()]);
+    node.advance_seconds(1);
+    let listed_ids = node.list_pending();
+    assert!(listed_ids.contains(&registration.id()));
+    assert!(
+        listed_ids.contains(&delegation.id()),
+        "the delegation is not listed"
+    );
+    let events = crate::feed::Subscriber::new(&node).read_events(&mut node);
+    assert_eq!(
+        events,
+        [registration, delegation].map(|transaction| ("pending", Some(transaction.id()), None))
+    );
+}
+
+#[test]
+fn an_idle_node_admits_a_chain_of_certificates_of_one_account() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let mut parent = create_registration(&node, 0);
+    for index in 0..600 {
+        node.submit_transaction(&parent).unwrap();
+        let builder = begin_child(&[&parent]);
+        parent = network.sign_transaction(match index % 3 {
+            0 => builder,
+            _ => builder.add_stake_action(StakeAction::Delegate {
+                credential: network.wallet_address.payment_credential(),
+                pool_id: network.pools[0].genesis_pool.id,
+            }),
+        });
+    }
+}

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use surge_consensus::Timestamp;
-use surge_ledger::{Output, OutputReference, TransactionId, VerifiedTransaction};
+use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 
 pub use self::{
     detail::{Conflict, PendingDetail, PendingStage},
@@ -204,10 +204,8 @@ impl TrackedTransactions for PendingView {
         self.sequences.contains_key(id)
     }
 
-    fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        let parent = self
-            .get_tracked(&reference.transaction_id)
-            .filter(|parent| parent.is_visible())?;
-        parent.transaction.get_output(reference.index)
+    fn get_pending(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
+        let tracked = self.get_tracked(id)?;
+        tracked.is_visible().then_some(&tracked.transaction)
     }
 }

@@ -10,6 +10,9 @@ use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 use super::{Conflict, WorkExhausted};
 use crate::mempool::validation::TraversalBudget;
 
+/// Most edges that [`ListedTransactions::may_precede`] follows.
+const MAX_SUCCESSOR_EDGE_COUNT: usize = 128;
+
 /// Pairs of an output and a transaction that reads it.
 #[derive(Debug, Default)]
 pub(in crate::mempool) struct ReaderIndex(BTreeSet<(OutputReference, Option<TransactionId>)>);
@@ -40,20 +43,49 @@ pub(in crate::mempool) trait ListedTransactions {
 
     fn iter_readers(&self, reference: OutputReference) -> impl Iterator<Item = TransactionId>;
 
-    /// Returns false only if no listed transaction spends or reads an output of transaction `id`.
-    fn may_have_children(&self, _id: TransactionId) -> bool {
-        true
+    /// Iterates over at least the listed children of transaction `id`, if they are indexed.
+    fn iter_listed_children(
+        &self,
+        _id: TransactionId,
+    ) -> Option<impl Iterator<Item = TransactionId>> {
+        None::<std::iter::Empty<_>>
     }
 
-    /// Returns false only if the listed transaction `id` need not precede `transaction`.
-    fn may_precede(&self, id: TransactionId, transaction: &VerifiedTransaction) -> bool {
-        self.may_have_children(id)
-            || self
-                .get_listed(&id)
-                .is_some_and(|listed| !listed.reference_inputs().is_empty())
-            || transaction
-                .iter_dependencies()
-                .any(|input| input.transaction_id == id)
+    /// Returns false only if none of the listed `ids` must precede `transaction`. It follows their
+    /// successors, so that a long chain before `transaction` costs nothing while those are few.
+    fn may_precede(
+        &self,
+        mut ids: Vec<TransactionId>,
+        transaction: &VerifiedTransaction,
+        budget: &mut TraversalBudget,
+    ) -> Result<bool, WorkExhausted> {
+        let (mut visited_ids, mut edge_count) = (HashSet::default(), 0);
+        while let Some(id) = ids.pop() {
+            if !visited_ids.insert(id) {
+                continue;
+            }
+            let Some(children) = self.iter_listed_children(id) else {
+                return Ok(true);
+            };
+            let reads = (self.get_listed(&id)).map_or(&[][..], |listed| listed.reference_inputs());
+            let spenders =
+                reads
+                    .iter()
+                    .map(|read| match transaction.inputs().binary_search(read) {
+                        Ok(_) => Some(transaction.id()),
+                        Err(_) => self.get_spender(read),
+                    });
+            for successor in children.map(Some).chain(spenders) {
+                budget.charge_lookups(1)?;
+                edge_count += 1;
+                if edge_count > MAX_SUCCESSOR_EDGE_COUNT || successor == Some(transaction.id()) {
+                    return Ok(true);
+                }
+                ids.extend(successor);
+            }
+        }
+        Ok((transaction.iter_dependencies())
+            .any(|input| visited_ids.contains(&input.transaction_id)))
     }
 
     /// Returns an output that the unlisted `transaction` reads, and whose spender must precede it.
@@ -64,11 +96,10 @@ pub(in crate::mempool) trait ListedTransactions {
         budget: &mut TraversalBudget,
     ) -> Result<Option<Conflict>, WorkExhausted> {
         let reads = transaction.reference_inputs().iter();
-        let spent_reads = HashSet::from_iter(reads.filter(|read| {
-            self.get_spender(read)
-                .is_some_and(|id| self.may_precede(id, transaction))
-        }));
-        if spent_reads.is_empty() {
+        let (spent_reads, spender_ids): (HashSet<&OutputReference>, Vec<_>) = reads
+            .filter_map(|read| Some((read, self.get_spender(read)?)))
+            .unzip();
+        if spent_reads.is_empty() || !self.may_precede(spender_ids, transaction, budget)? {
             return Ok(None);
         }
         let rival_ids = transaction

@@ -9,14 +9,22 @@ use surge_ledger::{
 };
 
 use super::BundleIndex;
-use crate::mempool::batches::Views;
+use crate::mempool::{
+    ancestry::check_after_ancestors,
+    batches::Views,
+    validation::{MAX_TRANSACTION_WORK, TraversalBudget},
+};
 
 /// The transactions whose validity the node maintains, because it is responsible for them.
 pub(in crate::mempool) trait TrackedTransactions {
     fn is_tracked(&self, id: &TransactionId) -> bool;
 
-    /// Returns an output of a pending transaction that the live branch lacks.
-    fn get_output(&self, reference: &OutputReference) -> Option<Output>;
+    /// Returns a pending transaction that the live branch lacks.
+    fn get_pending(&self, id: &TransactionId) -> Option<&VerifiedTransaction>;
+
+    fn get_output(&self, reference: &OutputReference) -> Option<Output> {
+        (self.get_pending(&reference.transaction_id)?).get_output(reference.index)
+    }
 }
 
 /// The validity of an untracked transaction and its ancestors on the live branch.
@@ -39,6 +47,8 @@ pub(in crate::mempool) struct Resolver<'a> {
     /// Parents first.
     pub verdicts: IndexMap<TransactionId, (&'a Arc<VerifiedTransaction>, Verdict), RandomState>,
     pub remaining_work: Work,
+    /// The part of it that may go to the stake actions of ancestors.
+    stake_budget: TraversalBudget,
     views: &'a Views,
     tracked: &'a dyn TrackedTransactions,
     bundles: &'a BundleIndex,
@@ -57,6 +67,7 @@ impl<'a> Resolver<'a> {
             batch,
             verdicts: IndexMap::default(),
             remaining_work: max_work,
+            stake_budget: TraversalBudget(max_work.min(MAX_TRANSACTION_WORK)),
             views,
             tracked,
             bundles,
@@ -68,10 +79,13 @@ impl<'a> Resolver<'a> {
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
         (self.tracked.get_output(reference))
             .or_else(|| self.batch.get_output(reference))
-            .or_else(|| match self.verdicts.get(&reference.transaction_id)? {
-                (_, Verdict::Invalid) => None,
-                (parent, _) => parent.get_output(reference.index),
-            })
+            .or_else(|| (self.get_valid(&reference.transaction_id)?).get_output(reference.index))
+    }
+
+    /// Returns a transaction with a verdict other than [`Verdict::Invalid`].
+    fn get_valid(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
+        let (transaction, verdict) = self.verdicts.get(id)?;
+        (*verdict != Verdict::Invalid).then_some(transaction)
     }
 
     /// Adds verdicts on transaction `id` and its ancestors, as far as only bundles have them.
@@ -107,9 +121,17 @@ impl<'a> Resolver<'a> {
     fn validate_copies(&mut self, id: TransactionId) -> Result<(), WorkExhausted> {
         for copy in self.bundles.iter_copies(id) {
             self.charge_work(copy.transaction)?;
-            let result = self
-                .batch
-                .check_transaction(copy.transaction, |reference| self.get_output(reference));
+            let mut budget = self.stake_budget;
+            let result = check_after_ancestors(
+                &self.batch,
+                copy.transaction,
+                |id| self.tracked.get_pending(id).or_else(|| self.get_valid(id)),
+                &mut budget,
+                |batch| batch.check_transaction(copy.transaction, |input| self.get_output(input)),
+            );
+            self.remaining_work =
+                (self.remaining_work).saturating_sub(self.stake_budget.0 - budget.0);
+            self.stake_budget = budget;
             let own_verdict = match result {
                 // Its children spend from the ledger, so it must not invalidate them.
                 Err(_) if self.views.has_applied(copy.transaction) => break,

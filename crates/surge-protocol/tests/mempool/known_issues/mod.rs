@@ -3,5 +3,3 @@
 mod original_limits;
 mod peer_reports;
 mod pending_states;
-mod stalls;
-mod statuses;

@@ -7,7 +7,7 @@ use indexmap::IndexSet;
 use surge_ledger::{Output, OutputReference, TransactionId, VerifiedTransaction};
 
 use super::FeedTransaction;
-use crate::mempool::pending::Conflict;
+use crate::mempool::pending::{Conflict, ListedTransactions};
 
 /// Most contested ancestors that are compared for one transaction. With more, it is reported only
 /// once a producer has selected it.
@@ -22,6 +22,8 @@ pub(super) struct Entry {
     pub is_selected: bool,
     /// Whether it or an unselected ancestor has ever had a conflict.
     pub is_contested: bool,
+    /// An output that it reads, and whose spender must precede it. That spender may have left.
+    pub order_conflict: Option<Conflict>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,7 +49,44 @@ fn iter_edges(
     (spent.chain(read)).map(|(input, access)| (*input, access, Some(transaction.id())))
 }
 
+impl ListedTransactions for DependencyGraph {
+    fn get_listed(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
+        let entry = self.entries.get(id)?;
+        (!entry.is_selected).then_some(&entry.pending.transaction)
+    }
+
+    fn get_spender(&self, reference: &OutputReference) -> Option<TransactionId> {
+        self.iter_spenders(*reference).next()
+    }
+
+    fn iter_readers(&self, reference: OutputReference) -> impl Iterator<Item = TransactionId> {
+        (self.dependents.range((reference, Access::Read, None)..))
+            .map_while(move |(input, _, id)| id.filter(|_| *input == reference))
+    }
+
+    fn iter_listed_children(
+        &self,
+        id: TransactionId,
+    ) -> Option<impl Iterator<Item = TransactionId>> {
+        Some(self.iter_children(id))
+    }
+}
+
 impl DependencyGraph {
+    pub fn get_order_conflict(&self, id: TransactionId) -> Option<Conflict> {
+        (self.entries.get(&id)?.order_conflict)
+            .filter(|conflict| self.entries.contains_key(&conflict.spender))
+    }
+
+    /// Returns false, and changes nothing, if transaction `id` already has one.
+    pub fn set_order_conflict(&mut self, id: TransactionId, conflict: Conflict) -> bool {
+        let is_first = self.get_order_conflict(id).is_none();
+        if is_first && let Some(entry) = self.entries.get_mut(&id) {
+            entry.order_conflict = Some(conflict);
+        }
+        is_first
+    }
+
     pub fn insert_entry(&mut self, pending: Arc<FeedTransaction>, is_selected: bool) {
         for included in [self.included.pop(), self.included.pop()].iter().flatten() {
             self.remove_edges(&included.transaction);
@@ -61,6 +100,7 @@ impl DependencyGraph {
             sequence: self.next_sequence,
             is_selected,
             is_contested,
+            order_conflict: None,
         };
         self.entries.insert(id, entry);
     }
@@ -99,9 +139,7 @@ impl DependencyGraph {
 
     /// Returns an output of a transaction that the live branch lacks.
     pub fn get_unselected_output(&self, reference: &OutputReference) -> Option<Output> {
-        let entry = self.entries.get(&reference.transaction_id);
-        let parent = &entry.filter(|entry| !entry.is_selected)?.pending;
-        parent.transaction.get_output(reference.index)
+        (self.get_listed(&reference.transaction_id)?).get_output(reference.index)
     }
 
     pub fn iter_children(&self, parent: TransactionId) -> impl Iterator<Item = TransactionId> {

@@ -22,10 +22,14 @@ use surge_ledger::{
 };
 
 use self::{graph::DependencyGraph, withheld::WithheldTransactions};
-use super::{Conflict, Group, PendingView, Tracked};
+use super::{Conflict, Group, ListedTransactions, PendingView, Tracked};
 use crate::{
     BranchView,
-    mempool::batches::{AppliedBatch, Change, Views, iter_block_batches},
+    mempool::{
+        ancestry::check_after_ancestors,
+        batches::{AppliedBatch, Change, Views, iter_block_batches},
+        validation::{MAX_TRANSACTION_WORK, TraversalBudget},
+    },
 };
 
 /// A transaction that a feed has reported.
@@ -43,7 +47,8 @@ pub struct FeedTransaction {
 pub enum FeedEvent {
     /// Follows that of each pending parent.
     Pending(Arc<FeedTransaction>),
-    /// An input of the transaction has a second pending spender, so at most one of them will land.
+    /// An input of the transaction has a second pending spender, or a transaction that must precede it
+    /// spends what it reads. At most one of them will land.
     Conflict(Arc<FeedTransaction>, Conflict),
     Retraction(Arc<FeedTransaction>, Retraction),
     Included(Arc<FeedTransaction>, Height),
@@ -119,6 +124,8 @@ impl PendingFeed {
             feed: self,
             view,
             batch: view.begin_batch(config, slot),
+            stake_budget: TraversalBudget(MAX_TRANSACTION_WORK),
+            order_budget: TraversalBudget(MAX_TRANSACTION_WORK),
             events,
         };
         let needs_baseline = update.follow_views();
@@ -147,6 +154,10 @@ impl PendingFeed {
                 (self.graph.iter_conflicts(&pending.transaction))
                     .map(|conflict| FeedEvent::Conflict(pending.clone(), conflict)),
             );
+        }
+        for pending in (self.graph).list_transactions(|entry| entry.order_conflict.is_some()) {
+            let conflict = self.graph.get_order_conflict(pending.transaction.id());
+            events.extend(conflict.map(|conflict| FeedEvent::Conflict(pending, conflict)));
         }
         events.push(FeedEvent::Baseline);
         events
@@ -204,6 +215,10 @@ struct Update<'a> {
     view: &'a PendingView,
     /// An empty batch on the live branch.
     batch: LedgerBatch,
+    /// Beyond it, the stake actions of ancestors are ignored.
+    stake_budget: TraversalBudget,
+    /// Beyond it, conflicts of order are not reported.
+    order_budget: TraversalBudget,
     /// Transactions that may have become valid, or may have left the mempool.
     candidates: VecDeque<TransactionId>,
     events: Vec<FeedEvent>,
@@ -420,20 +435,31 @@ impl Update<'_> {
 
     /// Returns the addresses from which `transaction` spends.
     fn validate_transaction(
-        &self,
+        &mut self,
         transaction: &VerifiedTransaction,
     ) -> Result<Vec<Address>, TransactionError> {
-        let mut spent_addresses = Vec::with_capacity(transaction.inputs().len());
-        self.batch.check_transaction(transaction, |reference| {
-            let output = (self.feed.graph.get_unselected_output(reference))
-                .or_else(|| self.batch.get_output(reference))
-                .filter(|_| !self.feed.missing_ids.contains(&reference.transaction_id))?;
-            if transaction.inputs().binary_search(reference).is_ok() {
-                spent_addresses.push(output.address());
-            }
-            Some(output)
-        })?;
-        Ok(spent_addresses)
+        let feed = &*self.feed;
+        let check = |batch: &LedgerBatch| {
+            let mut spent_addresses = Vec::with_capacity(transaction.inputs().len());
+            batch.check_transaction(transaction, |reference| {
+                let output = (feed.graph.get_unselected_output(reference))
+                    .or_else(|| batch.get_output(reference))
+                    .filter(|_| !feed.missing_ids.contains(&reference.transaction_id))?;
+                if transaction.inputs().binary_search(reference).is_ok() {
+                    spent_addresses.push(output.address());
+                }
+                Some(output)
+            })?;
+            Ok(spent_addresses)
+        };
+        let get_pending = |id: &_| feed.graph.get_listed(id);
+        check_after_ancestors(
+            &self.batch,
+            transaction,
+            get_pending,
+            &mut self.stake_budget,
+            check,
+        )
     }
 
     fn report_transaction(&mut self, pending: FeedTransaction, is_selected: bool) {
@@ -441,11 +467,25 @@ impl Update<'_> {
         let (id, pending) = (pending.transaction.id(), Arc::new(pending));
         withheld.remove_transaction(id);
         self.candidates.extend(withheld.iter_children(id));
+        let order_conflict = (!is_selected)
+            .then(|| graph.find_order_conflict(&pending.transaction, &mut self.order_budget));
         graph.insert_entry(pending.clone(), is_selected);
         self.events.push(FeedEvent::Pending(pending.clone()));
         // The same update retracts the rivals of a selected transaction.
         if is_selected {
             return;
+        }
+        if let Some(Ok(Some(conflict))) = order_conflict {
+            let rival = graph.entries[&conflict.spender].pending.clone();
+            let mut inputs = pending.transaction.inputs().iter();
+            let reverse = (inputs
+                .find(|input| rival.transaction.reference_inputs().contains(input)))
+            .map(|&input| (rival, Conflict { input, spender: id }));
+            for (subject, conflict) in [(pending.clone(), conflict)].into_iter().chain(reverse) {
+                if graph.set_order_conflict(subject.transaction.id(), conflict) {
+                    self.events.push(FeedEvent::Conflict(subject, conflict));
+                }
+            }
         }
         for conflict in Vec::from_iter(graph.iter_conflicts(&pending.transaction)) {
             let Conflict { input, spender } = conflict;
