@@ -13,6 +13,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use foldhash::HashSet;
 use surge_consensus::Timestamp;
 use surge_ledger::{ProtocolVersion, TransactionError, TransactionId, VerifiedTransaction};
 
@@ -36,6 +37,29 @@ enum Validity {
     Invalid(String),
     /// The work budget did not suffice to tell, or its scripts have not run yet.
     Deferred,
+}
+
+/// Holds each id at most once, however many of its parents change.
+#[derive(Default)]
+struct RevalidationQueue {
+    ids: VecDeque<TransactionId>,
+    queued_ids: HashSet<TransactionId>,
+}
+
+impl RevalidationQueue {
+    fn extend(&mut self, ids: impl IntoIterator<Item = TransactionId>) {
+        (self.ids).extend(ids.into_iter().filter(|id| self.queued_ids.insert(*id)));
+    }
+
+    fn push_front(&mut self, id: TransactionId) {
+        if self.queued_ids.insert(id) {
+            self.ids.push_front(id);
+        }
+    }
+
+    fn pop_front(&mut self) -> Option<TransactionId> {
+        self.queued_ids.take(&self.ids.pop_front()?)
+    }
 }
 
 /// Returns whether `error` holds for one encoding on every state, but not for every encoding of its id.
@@ -165,7 +189,9 @@ impl Mempool {
         ids: Vec<TransactionId>,
         revived_id: Option<TransactionId>,
     ) {
-        let (now, mut queue) = (effects.now, VecDeque::from(ids));
+        let (now, mut queue) = (effects.now, RevalidationQueue::default());
+        let mut propagated_ids = HashSet::default();
+        queue.extend(ids);
         while let Some(id) = queue.pop_front() {
             let Some(entry) = self
                 .local
@@ -191,10 +217,12 @@ impl Mempool {
                         let inputs = transaction.inputs().iter();
                         (self.validator.deferred_spenders).extend(inputs.map(|input| (*input, id)));
                         // They are suspended only for lack of this verdict, so they hold their inputs too.
-                        let children = self.local.iter_children(id);
-                        queue.extend(
-                            children.filter(|id| !self.validator.deferred_ids.contains(id)),
-                        );
+                        if propagated_ids.insert(id) {
+                            let children = self.local.iter_children(id);
+                            queue.extend(
+                                children.filter(|id| !self.validator.deferred_ids.contains(id)),
+                            );
+                        }
                     }
                 }
                 Validity::Valid if stage.is_active() => {}
@@ -232,7 +260,7 @@ impl Mempool {
         effects: &Effects,
         transaction: &Arc<VerifiedTransaction>,
         stage: Stage,
-        queue: &mut VecDeque<TransactionId>,
+        queue: &mut RevalidationQueue,
     ) -> Validity {
         let purpose = Purpose::Revalidation;
         let result = self.validate_transaction(effects, transaction, &Default::default(), purpose);

@@ -208,3 +208,33 @@ pub fn assert_orphan_becomes_final_after_crash(include_parent: fn(&mut TestNode,
         "the expiry of the child is not final"
     );
 }
+
+/// The root has 2^40 paths to each of the last descendants.
+#[test]
+fn a_restart_resumes_two_chains_that_pay_each_other_below_a_script() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [root, _] = crate::scripts::create_mints(&network);
+    let mut parents = [root, network.create_payment(1)];
+    let output = surge_ledger::Output::new(
+        &network.wallet_address,
+        &surge_ledger::Value::from_coin(2_000_000),
+    );
+    for depth in 0..42 {
+        for parent in &parents {
+            node.submit_transaction(parent).unwrap();
+        }
+        parents = [0, 1].map(|index| {
+            let builder = begin_child(&[&parents[index]]).add_output(output.clone());
+            let reference = parents[1 - index].id().get_output_reference(0);
+            network.sign_transaction(match depth {
+                0 => builder,
+                _ => builder.add_input(reference, &output),
+            })
+        });
+    }
+    node.restart_mempool();
+    node.set_problems([]);
+    node.advance_seconds(2);
+    assert_eq!(node.list_pending().len(), 84);
+}
