@@ -34,8 +34,11 @@ impl Mempool {
             .refused_level()
             .filter(|level| *level < FeeLevel::MAX)
             .unwrap_or_default()
-            .max(flow.ordinary_level());
-        let surplus = level.get_outbidding_surplus() * u64::from(wait >= MAX_WAIT / 4);
+            .max(flow.ordinary_level())
+            .max(flow.lane.waits.get_common_floor());
+        let is_saturated = flow.check_admission(rank, local).is_none();
+        let surplus =
+            level.get_outbidding_surplus() * u64::from(is_saturated || wait >= MAX_WAIT / 4);
         let fee_per_byte = surplus.saturating_add(self.get_parameters().ledger.fee_per_byte);
         metrics.extend(list_metrics! {
             /// Admitted transactions that are neither included nor expired
@@ -59,7 +62,7 @@ impl Mempool {
             /// 1 while bundles wait for links, workers or a budget
             mempool_congested: flow.lane.has_backlog().into(),
             /// 1 while the backlog is so long that the minimum fee is refused
-            mempool_saturated: flow.check_admission(rank, local).is_none().into(),
+            mempool_saturated: is_saturated.into(),
             /// Transactions admitted
             mempool_admitted_total: counters.admitted,
             /// Transactions refused for overload

@@ -5,7 +5,7 @@
 //! that no block pays for lowers its source's share of the worker.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     iter,
     sync::Arc,
     time::Duration,
@@ -37,6 +37,9 @@ use crate::{
 
 /// Work counts this many times if its script fails, or if no block selects it within twice [`MAX_WAIT`].
 const UNPAID_WORK_FACTOR: Work = 16;
+
+/// Longest wait of a client for its check, including a job that has started or waits for a worker.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Source {
@@ -111,6 +114,8 @@ pub(super) struct ScriptChecks {
     unadmitted: HashMap<(Source, TransactionId), Arc<VerifiedTransaction>>,
     /// The newest of them that spends each input.
     unadmitted_spenders: HashMap<(Source, OutputReference), TransactionId>,
+    /// Those of clients that have no answer yet, each with the time of its refusal.
+    unanswered: BTreeMap<(SubmissionId, TransactionId), (Timestamp, Arc<VerifiedTransaction>)>,
     /// The newest job for admissions, and from when it overtakes bundles.
     admission_job: Option<(JobId, Timestamp)>,
     retries: BTreeSet<(Timestamp, BundledRequest)>,
@@ -261,6 +266,12 @@ impl Mempool {
         {
             return false;
         }
+        if let Submitter::Client(_, id) = submitter {
+            let value = (effects.now + ANSWER_TIMEOUT, transaction.clone());
+            self.scripts
+                .unanswered
+                .insert((id, transaction.id()), value);
+        }
         let wait = self
             .flow
             .check_admission(self.rank_transaction(transaction), self.local.sizes());
@@ -337,6 +348,11 @@ impl Mempool {
     }
 
     pub(super) fn handle_script_deadlines(&mut self, effects: &mut Effects) {
+        let overdue = (self.scripts.unanswered).extract_if(.., |_, (time, _)| *time <= effects.now);
+        for ((id, _), (_, transaction)) in Vec::from_iter(overdue) {
+            self.counters.refused += 1;
+            self.refuse_submission(effects, id, &transaction, OVERLOADED);
+        }
         let (now, scripts) = (effects.now, &mut self.scripts);
         if let Some((id, _)) = scripts.admission_job.take_if(|(_, time)| *time <= now) {
             effects.jobs.raise_priority(id, JobPriority::Answer);
@@ -465,6 +481,16 @@ impl Mempool {
         submitter: Submitter,
         result: Result<Arc<VerifiedTransaction>, (Arc<VerifiedTransaction>, SubmitError)>,
     ) {
+        let (Ok(transaction) | Err((transaction, _))) = &result;
+        if let Submitter::Client(_, id) = submitter
+            && self
+                .scripts
+                .unanswered
+                .remove(&(id, transaction.id()))
+                .is_none()
+        {
+            return;
+        }
         match (submitter, result) {
             (Submitter::Client(client, id), Ok(transaction)) => self.finish_submission(
                 effects,

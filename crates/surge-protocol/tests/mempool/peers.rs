@@ -396,3 +396,23 @@ fn a_lost_quorum_admits_again_once_peers_stop_reporting_a_slow_cpu() {
         "payments were refused after the reports had ended"
     );
 }
+
+#[test]
+fn the_recommended_fee_is_admitted_above_the_floor_of_the_peers() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    let report = WaitReport {
+        floor_surplus: 1_000,
+        ..WaitReport::default()
+    };
+    report_from_pools(&network, &mut node, 6, 0..6, report);
+    node.advance_seconds(2);
+    assert!(count_admitted(&mut node, 0..400) < 400);
+    node.advance_step();
+    let fee_per_byte = node.get_metric("mempool_fee_per_byte");
+    let parameters = &node.chain.tip().praos.context().parameters.ledger;
+    let bid = (100..)
+        .map(|fee_percent| create_bid(&network, 400, fee_percent))
+        .find(|bid| bid.fee() >= parameters.fee_constant + fee_per_byte * bid.size() as Coin);
+    node.submit_transaction(&bid.unwrap()).unwrap();
+}

@@ -1,6 +1,6 @@
 //! Submissions that exceed the work budget of the moment.
 
-use surge_protocol::{ClientKey, SubmissionId, SubmitError};
+use surge_protocol::{ClientKey, JobResult, Output, SubmissionId, SubmitError};
 
 use crate::node::*;
 
@@ -40,4 +40,33 @@ fn a_flood_of_costly_submissions_is_answered_within_two_seconds() {
     let answers = submit_batch(&mut node, vec![costly; 2_500]);
     assert_eq!(answers.len(), 2_500);
     assert!((answers.iter()).any(|answer| matches!(answer, Err(SubmitError::Overloaded { .. }))));
+}
+
+#[test]
+fn a_submission_whose_script_job_is_starved_is_refused_once_and_never_admitted() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [mint, _] = crate::scripts::create_mints(&network);
+    (node.mempool).submit(
+        &mut node.effects,
+        SubmissionId(0),
+        ClientKey(0),
+        mint.clone(),
+    );
+    let outputs = Vec::from_iter(std::iter::from_fn(|| node.effects.poll_output()));
+    node.advance_seconds(3);
+    assert!(matches!(
+        node.answers[..],
+        [Err(SubmitError::Overloaded { .. })]
+    ));
+    for output in outputs {
+        if let Output::Job(job) = output
+            && let JobResult::Mempool(result) = node.store.run_job(job)
+        {
+            node.mempool.handle_job_result(&mut node.effects, result);
+        }
+    }
+    node.process_outputs();
+    assert_eq!(node.answers.len(), 1);
+    assert!(!node.has_admission(&mint));
 }
