@@ -79,17 +79,18 @@ impl Mempool {
         purpose: Purpose,
     ) -> Result<bool, WorkExhausted> {
         let version = self.get_parameters().protocol_version;
-        if untracked.is_empty() && !self.local.may_affect_stake_actions(transaction) {
+        if !transaction.has_stake_actions()
+            || untracked.is_empty() && !self.local.may_affect_stake_actions(transaction)
+        {
             return Ok(false);
         }
         // Batchers chain withdrawals of zero, for which a traversal each would be quadratic.
+        let epoch = self.config.get_epoch(self.config.get_slot(now));
         if transaction.is_endorsable(version)
-            && self
-                .views
-                .branch
-                .ledger
-                .check_withdrawals(transaction)
-                .is_ok()
+            && (self
+                .select_ledger(transaction, epoch)
+                .check_withdrawals(transaction))
+            .is_ok()
         {
             return Ok(false);
         }

@@ -75,8 +75,18 @@ impl Mempool {
         (copy.id() == *id).then_some(copy)
     }
 
-    /// Records the `transaction` that `batch` applied, because that batch may be rolled back.
+    /// Records the `transaction` that `batch` applied, with its ancestors, because that batch may be lost.
     pub(super) fn track_applied_copy(
+        &mut self,
+        effects: &Effects,
+        transaction: Arc<VerifiedTransaction>,
+        batch: BatchId,
+    ) {
+        self.track_announced_ancestors(effects, transaction.clone());
+        self.track_selected(effects, transaction, batch);
+    }
+
+    fn track_selected(
         &mut self,
         effects: &Effects,
         transaction: Arc<VerifiedTransaction>,
@@ -108,7 +118,7 @@ impl Mempool {
                         Purpose::Admission,
                         parent.get_application_work(),
                     );
-                    self.track_applied_copy(effects, parent.clone(), batch.id);
+                    self.track_selected(effects, parent.clone(), batch.id);
                     stack.push(parent);
                 }
             }

@@ -261,7 +261,11 @@ impl Mempool {
 
     /// Returns the live branch's state. Rewards and pools change at an epoch transition, so for
     /// stake actions it includes one that is due but that no block has applied yet.
-    fn select_ledger(&mut self, transaction: &VerifiedTransaction, epoch: Epoch) -> LedgerState {
+    pub(super) fn select_ledger(
+        &mut self,
+        transaction: &VerifiedTransaction,
+        epoch: Epoch,
+    ) -> LedgerState {
         let branch = &self.views.branch;
         if !transaction.has_stake_actions() || epoch <= self.views.chain.tip().praos.context().epoch
         {

@@ -238,3 +238,20 @@ fn a_restart_resumes_two_chains_that_pay_each_other_below_a_script() {
     node.advance_seconds(2);
     assert_eq!(node.list_pending().len(), 84);
 }
+
+#[test]
+fn a_resubmitted_child_of_an_uncommitted_eb_keeps_its_parent_across_a_restart() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    let chain = [parent.clone(), network.create_child(&parent)];
+    let data = network.create_endorser_block(0, &chain);
+    node.add_bundle(data.bundles[0].clone());
+    node.announce_endorser_block(&data);
+    node.submit_transaction(&chain[1]).unwrap();
+    node.restart_mempool();
+    node.roll_back_chain();
+    node.set_problems([]);
+    node.advance_seconds(7);
+    assert_eq!(node.get_sealed_ids(), collect_ids(&chain));
+}

@@ -1,5 +1,6 @@
 //! Transactions whose validity depends on the state of stake accounts.
 
+use surge_consensus::{ChainRule, testing::TestNetwork};
 use surge_ledger::{Credential, StakeAction, TransactionError};
 use surge_protocol::{AdmissionStatus, JobResult, Output, SubmitError};
 
@@ -380,5 +381,27 @@ fn an_idle_node_admits_a_chain_of_certificates_of_one_account() {
                 pool_id: network.pools[0].genesis_pool.id,
             }),
         });
+    }
+}
+
+#[test]
+fn a_zero_withdrawal_follows_that_of_new_rewards_before_the_first_block_of_the_epoch() {
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+    let mut node = TestNode::new(&network);
+    let mut parent = network.create_payment(0);
+    node.add_body(&[&parent]);
+    node.effects.now = (network.config).get_slot_start(network.config.consensus.epoch_length_slots);
+    let (pool, parameters) = (&network.pools[0], &network.genesis.parameters.ledger);
+    let address = surge_ledger::RewardAddress {
+        network_id: parameters.network_id,
+        credential: Credential::Key(pool.genesis_pool.reward_key_hash),
+    };
+    for amount in [parent.fee(), 0] {
+        let builder =
+            begin_child(&[&parent]).add_stake_action(StakeAction::Withdraw { address, amount });
+        let keys = [&network.wallet_key, &pool.cold_key];
+        let built = builder.build(parameters, &network.wallet_address, &keys);
+        parent = surge_ledger::verify_transaction(&built.unwrap().bytes).unwrap();
+        node.submit_transaction(&parent).unwrap();
     }
 }
