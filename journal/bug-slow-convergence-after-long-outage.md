@@ -20,7 +20,7 @@ One run of each of the tester's cases, with the development profile on a busy ma
 
 **Cost.** Pools can together take about 120 kB/s more of a node's uplink.
 
-**What remains.** A node without stake still gets 40 headers a second. Each block still copies the view's pointers, and a restart scans the stored headers
+**What remains.** A node without stake still got 40 headers a second, until [a later fix](bug-few-headers-for-a-node-without-stake.md). Each block still copies the view's pointers, and a restart scans the stored headers
 for each block, so a small quadratic term remains.
 
 **Tests.** `pool_is_served_the_headers_of_four_hours_within_40_s_and_little_more` got 1,824 headers before the fix. `chain/tree/tests.rs` compares the

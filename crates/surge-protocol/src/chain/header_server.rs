@@ -13,7 +13,7 @@ use crate::{
 const HEADERS_PER_S: u64 = 40;
 const BURST_HEADER_COUNT: u64 = 320;
 /// Peers with stake share this many further allowances, so that one peer can supply hours of headers
-/// within a minute.
+/// within a minute. Those without get as many, less one for each other such peer that uses its own.
 const SHARED_ALLOWANCE_FACTOR: u64 = 3;
 /// A request counts as this many headers besides those that it returns.
 const REQUEST_CHARGE_COUNT: u64 = 2;
@@ -26,6 +26,8 @@ const BURST_TIP_COUNT: u64 = 8;
 pub(super) struct HeaderServer {
     allowances: BTreeMap<PeerId, TokenBucket>,
     shared_allowance: Option<TokenBucket>,
+    /// Counts every request of the peers without stake, so that many of them gain nothing from it.
+    stakeless_allowance: Option<TokenBucket>,
     /// Separate, so that a peer that has used up its headers still learns the tip.
     tip_allowances: BTreeMap<PeerId, TokenBucket>,
 }
@@ -44,23 +46,30 @@ impl HeaderServer {
             .try_take(now, 1)
     }
 
-    /// Returns the allowance that pays for a request of `peer`, unless it has used up all of them.
-    pub fn find_allowance(
+    /// Returns the allowances that pay for a request of `peer`, or none if it has used them up.
+    pub fn list_allowances(
         &mut self,
-        effects: &Effects,
+        now: Timestamp,
         peer: PeerId,
         class: PeerClass,
-    ) -> Option<&mut TokenBucket> {
-        let own = (self.allowances.entry(peer))
-            .or_insert(TokenBucket::new(HEADERS_PER_S, BURST_HEADER_COUNT));
-        let shared = self.shared_allowance.get_or_insert(TokenBucket::new(
-            SHARED_ALLOWANCE_FACTOR * HEADERS_PER_S,
-            SHARED_ALLOWANCE_FACTOR * BURST_HEADER_COUNT,
-        ));
-        if own.has_tokens(effects.now) {
-            Some(own)
-        } else {
-            (class != PeerClass::Stakeless && shared.has_tokens(effects.now)).then_some(shared)
+    ) -> Vec<&mut TokenBucket> {
+        let create_allowance =
+            |factor| TokenBucket::new(factor * HEADERS_PER_S, factor * BURST_HEADER_COUNT);
+        let own = self.allowances.entry(peer).or_insert(create_allowance(1));
+        let is_stakeless = class == PeerClass::Stakeless;
+        let shared = match is_stakeless {
+            true => (self.stakeless_allowance)
+                .get_or_insert(create_allowance(SHARED_ALLOWANCE_FACTOR + 1)),
+            false => {
+                (self.shared_allowance).get_or_insert(create_allowance(SHARED_ALLOWANCE_FACTOR))
+            }
+        };
+        shared.limit_debt(BURST_HEADER_COUNT);
+        match (own.has_tokens(now), shared.has_tokens(now)) {
+            (true, _) if is_stakeless => vec![own, shared],
+            (true, _) => vec![own],
+            (false, true) => vec![shared],
+            (false, false) => Vec::new(),
         }
     }
 }
@@ -68,7 +77,7 @@ impl HeaderServer {
 /// Spawns the job that produces [`ChainJobResult::HeadersRead`] for a request.
 pub(super) fn serve_headers(
     effects: &mut Effects,
-    allowance: &mut TokenBucket,
+    allowances: Vec<&mut TokenBucket>,
     tree: &BlockTree,
     view: &ChainView,
     peer: PeerId,
@@ -90,7 +99,9 @@ pub(super) fn serve_headers(
     let stored_heights = from_height..end_height.min(view.confirmed.height + 1);
     let stored_count = stored_heights.clone().count() as u32;
     let header_count = u64::from(stored_count) + recent.len() as u64;
-    allowance.take(effects.now, REQUEST_CHARGE_COUNT + header_count);
+    for allowance in allowances {
+        allowance.take(effects.now, REQUEST_CHARGE_COUNT + header_count);
+    }
 
     let priority = if stored_count == 0 {
         JobPriority::Block
@@ -111,4 +122,28 @@ pub(super) fn serve_headers(
             ChainJobResult::HeadersRead { peer, headers }
         },
     ));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peers_without_stake_borrow_only_the_allowances_that_others_leave() {
+        for (peer_count, expected_factor) in [(1, 4), (2, 4), (10, 10)] {
+            let (mut server, mut served_count) = (HeaderServer::default(), 0);
+            for time_ms in 0..100_000 {
+                let (now, peer) = (Timestamp(1_000 * time_ms), PeerId(time_ms % peer_count));
+                let allowances = server.list_allowances(now, peer, PeerClass::Stakeless);
+                served_count += u64::from(time_ms >= 50_000 && !allowances.is_empty());
+                allowances
+                    .into_iter()
+                    .for_each(|allowance| allowance.take(now, 1));
+            }
+            assert!(
+                served_count.abs_diff(50 * expected_factor * HEADERS_PER_S) < 50,
+                "{peer_count} peers got {served_count} headers"
+            );
+        }
+    }
 }

@@ -228,10 +228,11 @@ impl Chain {
                 from_height,
                 target,
             } => {
-                if let Some(allowance) = self.header_server.find_allowance(effects, peer, class) {
+                let allowances = self.header_server.list_allowances(effects.now, peer, class);
+                if !allowances.is_empty() {
                     header_server::serve_headers(
                         effects,
-                        allowance,
+                        allowances,
                         tree,
                         &self.view,
                         peer,

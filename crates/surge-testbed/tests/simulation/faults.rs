@@ -251,3 +251,14 @@ fn only_pool_certifies_ebs_without_a_peer_to_probe() {
     assert!(run.iter_ebs(0..60).count() > 0);
     run.assert_all_landed();
 }
+
+/// The outage has 3,600 blocks, as one of 2.5 hours does by default.
+#[test]
+fn relay_with_one_peer_converges_after_thousands_of_empty_blocks() {
+    let run = Run::new(&format!(
+        "slot_length_ms = 250\nslots_per_block = 4\n{}{}",
+        describe_surge(2, 1).replace("[load]", "relay_count = 1\n[load]"),
+        describe_fault("kill", 1..2, 10..3_610)
+    ));
+    assert!(run.report.chain.max_convergence_s.unwrap() <= 60.0);
+}
