@@ -7,8 +7,12 @@ use rand::seq::IteratorRandom;
 use surge_consensus::{Anchor, AnnouncementId, FollowUp, Header, Timestamp};
 use surge_ledger::ProtocolVersion;
 
-use super::{Endorsement, graph::PendingEb, probe::Probe};
-use crate::{Effects, PeerId, Priority};
+use super::{
+    Endorsement,
+    graph::PendingEb,
+    probe::{Probe, create_probe_allowance},
+};
+use crate::{Effects, PeerId, Priority, token_bucket::TokenBucket};
 
 /// Upper bound on the follow-ups that answer one [`EndorsementMessage::GetAncestry`].
 const MAX_ANCESTRY_COUNT: usize = 8;
@@ -45,6 +49,8 @@ impl crate::VersionedMessage for EndorsementMessage {
 pub(super) struct PeerState {
     pub connection_time: Timestamp,
     pub probe: Option<Probe>,
+    /// Pays for the replies to the peer's probes.
+    pub probe_allowance: TokenBucket,
     /// When the peer's next request may be served.
     next_serve_time: Timestamp,
     /// Unverified follow-ups whose anchor is unknown, oldest first.
@@ -56,6 +62,7 @@ impl Endorsement {
         let state = PeerState {
             connection_time: effects.now,
             probe: None,
+            probe_allowance: create_probe_allowance(),
             next_serve_time: effects.now,
             unanchored_follow_ups: VecDeque::new(),
         };
@@ -76,11 +83,7 @@ impl Endorsement {
         match message {
             EndorsementMessage::FollowUp(_) => {}
             EndorsementMessage::GetAncestry(id) => self.serve_ancestry(effects, peer, id),
-            EndorsementMessage::Probe(nonce) => effects.send(
-                peer,
-                Priority::Control,
-                EndorsementMessage::ProbeReply(nonce),
-            ),
+            EndorsementMessage::Probe(nonce) => self.answer_probe(effects, peer, nonce),
             EndorsementMessage::ProbeReply(nonce) => {
                 self.handle_probe_reply(effects.now, peer, nonce)
             }

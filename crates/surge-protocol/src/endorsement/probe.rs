@@ -6,10 +6,16 @@ use rand::{Rng, seq::IteratorRandom};
 use surge_consensus::Timestamp;
 
 use super::{Endorsement, EndorsementMessage, voting::VoteState, wait::RoundTrip};
-use crate::{Effects, PeerId, Priority, VersionedMessage};
+use crate::{Effects, PeerId, Priority, VersionedMessage, token_bucket::TokenBucket};
 
 /// After this long without a reply, a further peer gets a probe.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns twice the rate at which a correct peer can send probes, because it never repeats one.
+pub(super) fn create_probe_allowance() -> TokenBucket {
+    let probes_per_s = 2 * 1_000 / RETRY_INTERVAL.as_millis() as u64;
+    TokenBucket::new(probes_per_s, probes_per_s)
+}
 
 /// An unanswered [`EndorsementMessage::Probe`].
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +57,18 @@ impl Endorsement {
             });
             self.next_probe_time = now + RETRY_INTERVAL;
             effects.send(peer, Priority::Control, EndorsementMessage::Probe(nonce));
+        }
+    }
+
+    pub(super) fn answer_probe(&mut self, effects: &mut Effects, peer: PeerId, nonce: u64) {
+        if let Some(state) = self.peers.get_mut(&peer)
+            && state.probe_allowance.try_take(effects.now, 1)
+        {
+            effects.send(
+                peer,
+                Priority::Control,
+                EndorsementMessage::ProbeReply(nonce),
+            );
         }
     }
 

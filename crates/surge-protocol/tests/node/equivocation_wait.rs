@@ -261,3 +261,32 @@ fn producer_does_not_build_on_a_follow_up_that_came_too_early_for_votes() {
         assert_eq!(harness.branch_length, expected_count, "lead_ms = {lead_ms}");
     }
 }
+
+#[test]
+fn probes_of_one_peer_have_a_rate_limit() {
+    const PROBE_COUNT: usize = 10_000;
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    for nonce in 0..PROBE_COUNT {
+        harness.send_message(EndorsementMessage::Probe(nonce as u64));
+    }
+    let reply_count = (harness.endorsement_messages.iter())
+        .filter(|(_, message)| matches!(message, EndorsementMessage::ProbeReply(_)))
+        .count();
+    assert!(
+        reply_count < PROBE_COUNT,
+        "the node answered all {PROBE_COUNT} probes"
+    );
+}
+
+#[test]
+fn every_probe_of_a_correct_peer_is_answered() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    for nonce in 0..100 {
+        harness.send_message(EndorsementMessage::Probe(nonce));
+        let reply = harness.endorsement_messages.pop();
+        assert!(
+            matches!(reply, Some((_, EndorsementMessage::ProbeReply(other))) if other == nonce)
+        );
+        harness.run_for_ms(100);
+    }
+}

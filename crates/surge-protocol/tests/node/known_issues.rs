@@ -1,7 +1,7 @@
 //! Expected failures: each test asserts the correct behaviour for a known issue of the README.
 
 use surge_consensus::{ChainRule, Checkpoint, CheckpointLink, testing::BlockContent};
-use surge_protocol::{ChainPoint, endorsement::EndorsementMessage, finality::SigningRecord};
+use surge_protocol::{ChainPoint, finality::SigningRecord};
 
 use crate::{
     confirmation::{certify_link, create_proof},
@@ -54,23 +54,6 @@ fn node_without_disk_and_with_a_late_clock_takes_no_old_certificate_as_evidence(
     assert!(
         !harness.readiness.may_report_absence(),
         "the node reports absence from an outdated chain"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the node answered all 10000 probes")]
-fn probes_of_one_peer_have_a_rate_limit() {
-    const PROBE_COUNT: usize = 10_000;
-    let mut harness = Harness::new(ChainRule::Pipelined);
-    for nonce in 0..PROBE_COUNT {
-        harness.send_message(EndorsementMessage::Probe(nonce as u64));
-    }
-    let reply_count = (harness.endorsement_messages.iter())
-        .filter(|(_, message)| matches!(message, EndorsementMessage::ProbeReply(_)))
-        .count();
-    assert!(
-        reply_count < PROBE_COUNT,
-        "the node answered all {PROBE_COUNT} probes"
     );
 }
 
