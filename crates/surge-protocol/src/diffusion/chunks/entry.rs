@@ -54,6 +54,8 @@ pub(in crate::diffusion) struct Entry {
     pub demand: Option<ObjectDemand>,
     pub stored_expiry_slot: Option<Slot>,
     pub used_at: Timestamp,
+    /// Until this time, correct peers may push the chunks of this body.
+    pub push_deadline: Timestamp,
 }
 
 impl Entry {
@@ -64,6 +66,7 @@ impl Entry {
             demand: None,
             stored_expiry_slot: None,
             used_at: now,
+            push_deadline: Timestamp::default(),
         }
     }
 

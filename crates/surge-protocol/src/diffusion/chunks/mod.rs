@@ -87,6 +87,7 @@ impl ChunkExchange {
                 .or_insert(Entry::new(key, effects.now));
             if let Some(header) = &demand.header {
                 entry.transfer.set_header(header);
+                entry.push_deadline = demand.created_at + SERVICE_RETENTION;
             }
             let job = if demand.header.is_some() && entry.transfer.chunks.is_empty() {
                 entry.state = State::Decoding;
@@ -352,7 +353,13 @@ impl ChunkExchange {
                 match entry.transfer.accept_chunk(peer, index, bytes) {
                     ChunkVerdict::New => entry.relay_chunk(effects, mesh, index, push_hop_count),
                     ChunkVerdict::Useless => {
-                        mesh.record_waste(now, peer, size);
+                        if now < entry.push_deadline
+                            && entry.transfer.tolerate_duplicate(peer, index, size)
+                        {
+                            mesh.wasted_bytes += size;
+                        } else {
+                            mesh.record_waste(now, peer, size);
+                        }
                         entry
                             .transfer
                             .continue_push(effects, mesh, index, push_hop_count);

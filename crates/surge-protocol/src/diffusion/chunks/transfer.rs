@@ -10,7 +10,9 @@ use surge_crypto::Hash32;
 use crate::requests::{Mesh, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler};
 use crate::{
     Effects, ObjectKey, Priority,
-    diffusion::{BodyOutline, ChunkMessage, DiffusionMessage, cache::BundleCache},
+    diffusion::{
+        BodyOutline, ChunkMessage, DiffusionMessage, SAMPLE_PEER_COUNT, cache::BundleCache,
+    },
 };
 
 /// Most chunks in one request.
@@ -28,6 +30,8 @@ pub(super) struct Chunk {
     pub restoration: Restoration,
     /// Whether this node has continued a random push of the chunk after restoring it.
     pub is_push_continued: bool,
+    /// The peers whose duplicate was not charged to them.
+    duplicate_senders: PeerSet,
 }
 
 /// The outcome of restoring a chunk from an outline.
@@ -196,6 +200,22 @@ impl Transfer {
         self.chunks
             .iter_mut()
             .for_each(|chunk| chunk.holders.remove(peer));
+    }
+
+    /// Records a duplicate of a new body's chunk. Returns whether it is one of the first few, each from
+    /// another peer. Subscriptions and random pushes send that many, also of a restored chunk.
+    pub fn tolerate_duplicate(&mut self, peer: PeerIndex, index: u16, size: u64) -> bool {
+        let Some(chunk) = self.chunks.get_mut(usize::from(index)) else {
+            return false;
+        };
+        let is_tolerated = (chunk.bytes.as_ref()).is_some_and(|bytes| size <= bytes.len() as u64)
+            && chunk.sender != Some(peer)
+            && !chunk.duplicate_senders.contains(peer)
+            && (chunk.duplicate_senders.len() as usize) < SAMPLE_PEER_COUNT;
+        if is_tolerated {
+            chunk.duplicate_senders.insert(peer);
+        }
+        is_tolerated
     }
 
     pub fn accept_chunk(&mut self, peer: PeerIndex, index: u16, bytes: Bytes) -> ChunkVerdict {

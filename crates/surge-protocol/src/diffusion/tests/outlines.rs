@@ -315,3 +315,41 @@ fn transactions_that_a_committed_eb_left_out_are_still_restored() {
     network.run_for_ms(50);
     assert_delivered(&network, &bundled.block);
 }
+
+/// Returns whether node 1 replaces a peer that sends it `copy_count` copies of each restored chunk.
+fn is_replaced_for_duplicates(copy_count: usize, age_ms: u64) -> bool {
+    let mut network = create_line(2);
+    let block = BundledBlock::new(&mut network, 0);
+    block.insert_bundles(&mut network, 1..2, 0..22);
+    block.demand_body(&mut network);
+    network.nodes[1].receive_message(0, block.create_message(block.create_outline()));
+    let slot_ms = block.block.header.slot * network.fixture.config.consensus.slot_length_ms;
+    network.run_for_ms(slot_ms + age_ms);
+    assert_eq!(count_restored_chunks(&network, 1), 11);
+
+    let node = &mut network.nodes[1];
+    let score = &mut node.diffusion.scheduler.mesh[0].score;
+    while !score.record_overhead(node.effects.now, 100) {}
+    let (key, body) = (
+        ObjectKey::Body(block.block.header.hash()),
+        block.block.body.bytes(),
+    );
+    for (index, chunk) in (0..).zip(body.chunks(BODY_CHUNK_BYTES)) {
+        let message = ChunkMessage::Data {
+            index,
+            push_hop_count: 0,
+            bytes: body.slice_ref(chunk),
+        };
+        for _ in 0..copy_count {
+            node.receive_message(0, DiffusionMessage::Chunks(key, message.clone()));
+        }
+    }
+    node.diffusion.scheduler.mesh.poll_slow_peer().is_some()
+}
+
+#[test]
+fn only_one_timely_copy_of_a_restored_chunk_is_not_charged_to_its_sender() {
+    assert!(!is_replaced_for_duplicates(1, 100));
+    assert!(is_replaced_for_duplicates(2, 100));
+    assert!(is_replaced_for_duplicates(1, 11_000));
+}

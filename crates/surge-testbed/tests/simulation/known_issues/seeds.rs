@@ -37,9 +37,9 @@ fn transactions_land_while_the_quorum_needs_a_pool_with_a_hundredth_of_a_core() 
     check_cases(&cases, &["pending_transactions_land"]);
 }
 
+/// Seed 4166. It is a regression test.
 #[test]
-#[should_panic(expected = "known violations")]
-fn blocks_confirm_although_peers_replace_a_pool_after_timeouts() {
+fn blocks_confirm_although_a_pool_pushes_many_restored_chunks() {
     let cases = [(include_str!("cases/replaced-pool.toml"), 20)];
     check_cases(&cases, &["deep_blocks_confirm", "complete_record"]);
 }
