@@ -36,6 +36,8 @@ pub struct Effects {
     pub logged_tickets: RangeInclusive<WriteTicket>,
     /// Bytes that waited for the uplink at the last tick.
     pub uplink_queue_bytes: u64,
+    /// Link bytes of the messages without diffusion data that were sent since the last tick.
+    pub(crate) sent_control_bytes: u64,
     /// The timeout from which all components derive their retries. It grows under congestion.
     pub request_timeout: Duration,
     pub(crate) peer_versions: BTreeMap<PeerId, ProtocolVersion>,
@@ -61,6 +63,7 @@ impl Effects {
             written_ticket: WriteTicket::default(),
             logged_tickets: WriteTicket::default()..=WriteTicket::default(),
             uplink_queue_bytes: 0,
+            sent_control_bytes: 0,
             request_timeout: crate::requests::MIN_TIMEOUT,
             peer_versions: BTreeMap::new(),
             last_ticket: WriteTicket::default(),
@@ -77,6 +80,7 @@ impl Effects {
     pub fn send(&mut self, peer: PeerId, priority: Priority, message: impl Into<Message>) {
         let message = message.into();
         if message.get_min_version() <= self.get_peer_version(peer) {
+            self.sent_control_bytes += message.count_control_bytes();
             self.emit(Output::Send {
                 peer,
                 priority,

@@ -107,6 +107,14 @@ impl VersionedMessage for Message {
 }
 
 impl Message {
+    /// Returns the link bytes of a message that carries no requestable item, and 0 for any other.
+    pub(crate) fn count_control_bytes(&self) -> u64 {
+        match self {
+            Self::Diffusion(message) if message.is_data() => 0,
+            _ => minicbor::len(self) as u64 + crate::requests::PACKET_OVERHEAD_BYTES,
+        }
+    }
+
     /// Label under which metrics and reports count this message's bytes.
     pub fn kind(&self) -> &'static str {
         match self {

@@ -20,7 +20,7 @@ use crate::{
 /// slack, links queue under overload and Δ exceeds its budget: see `journal/block-relay.md`.
 const GOODPUT_PERCENT: u64 = 86;
 /// Share of the link at which the uplink's queue of messages drains.
-const UPLINK_PERCENT: u64 = 92;
+const UPLINK_PERCENT: u64 = 95;
 /// Likewise for all producers whose relay this node is. Two relays thus fill a producer's downlink.
 const PRODUCER_LINK_SHARE: (u64, u64) = (2, 1);
 /// Beyond this uplink queue, everything but bodies is refused. The limit halves for each weaker claim:
@@ -148,7 +148,9 @@ impl Mesh {
 
     /// Updates the estimate of the uplink queue. The driver's figure alone would also count bytes
     /// that wait for a stalled peer, although they delay no other peer.
-    pub fn drain_uplink_queue(&mut self, effects: &Effects) {
+    pub fn drain_uplink_queue(&mut self, effects: &mut Effects) {
+        // They overtake the data. If they were omitted, the error would grow while the uplink is busy.
+        self.uplink_queue_bytes += std::mem::take(&mut effects.sent_control_bytes);
         let sent_bytes = effects.limits.base.count_link_bytes(TICK_INTERVAL) * UPLINK_PERCENT / 100;
         let total_bytes = (self.uplink_queue_bytes + self.history_queue_bytes)
             .saturating_sub(sent_bytes)
@@ -207,6 +209,11 @@ impl Mesh {
         let bytes = message.estimate_size();
         let transfer_time = self.get_transfer_time(bytes);
         if message.is_catch_up_data() && self.loan.try_take_priority(effects.now, transfer_time) {
+            // Peers without stake do not get their share of the uplink on top of that.
+            if !self[index].has_stake {
+                self.unearned_allowance.take(effects.now, bytes);
+                self.unearned_allowance.limit_debt(bytes);
+            }
             self.send_data(effects, index, Priority::Certified, message);
             return true;
         }
@@ -221,7 +228,8 @@ impl Mesh {
             }
             false => self.admit_request(effects.now, index, priority, bytes),
         };
-        if priority.is_some() && message.is_catch_up_data() {
+        // A refusal counts too: a peer that gets less than the spare uplink would never start a loan.
+        if message.is_catch_up_data() {
             self.loan.record_reply(effects.now, transfer_time);
         }
         self.refusal_count += u64::from(priority.is_none());

@@ -1,0 +1,29 @@
+# A gateway that served peers without stake overfilled its uplink
+
+**Found by** the developers, models, in simulations that [link-accounts.md](link-accounts.md#a-relay-behind-a-gateway) records. All figures are simulated.
+
+**Symptom.** In `downloading-at-gateway`, seed 310, the gateway refused an eighth of the surge. In `relay-behind-gateway`, seed 21, the relay converged and
+then lacked the tip for over two minutes.
+
+**Cause.** The estimate of the uplink queue counted only data, and assumed 3% of the link for all other messages. A trace of the small form of the first scenario
+showed 18%. The error grew for as long as the backlog of a loan kept the uplink busy: the estimate was 25 kB when 3.6 MB waited. So the gateway kept releasing, took its late
+pushes for lost, and sent them again. Certificates were then late, and admission lowered its estimate of the capacity.
+
+`10e78c3` made that worse, by excluding replies at the priority of unreferenced bundles from a full uplink. With that line reverted, one seed of the small form had
+no refusals instead of 852, but the same waits. The line stays, because one peer could otherwise slow any node's release. No other commit was tried.
+
+The small form of the second scenario had another cause. Only served replies counted toward a loan, and the relay got less than the fifth of the uplink that starts one.
+
+**Fix.**
+
+| Change | Result in the small forms |
+|---|---|
+| Every sent message counts toward the queue | The estimate follows the transport's figure. No refusals |
+| Refused requests count toward a loan | The relay converges in 40 and 48 s in two seeds. The attackers get their loan too: no refusals in three seeds, but waits of a minute |
+| After a loan, peers without stake get a fifth of the uplink in total, not a twentieth more | Not measured by itself |
+
+**Cost.** A saturated node refuses requests and slows its release sooner. Each sent message's length is computed once more.
+
+**What remains.** Any peer can still start a loan. The small form leaves its gateway under a tenth of the uplink, so its wait grows while the attackers keep their fifth, and it ends close to a refusal.
+
+**Tests.** `peers_without_stake_cannot_make_a_gateway_refuse_the_surge` and `relay_converges_behind_a_saturated_gateway` were expected failures.
