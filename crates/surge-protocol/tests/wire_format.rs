@@ -255,6 +255,7 @@ fn diffusion_messages_and_their_objects_match_the_schema() {
                 queue_delay_ms: 1,
                 offers: vec![BundleOffer::new(&bundle, 1)],
                 requests: vec![hash.into()],
+                is_catching_up: Some(true),
             },
             DiffusionMessage::GetBundles {
                 priority,

@@ -28,6 +28,10 @@ pub enum DiffusionMessage {
         offers: Vec<BundleOffer>,
         #[n(2)]
         requests: Vec<ShortId>,
+        /// Set when that changes: whether the sender needs its downlink to catch up, and must not be
+        /// pushed bundles. Earlier releases skip this field.
+        #[n(3)]
+        is_catching_up: Option<bool>,
     },
     /// Requests the bundles of an EB, whether or not the receiver offered them.
     #[n(2)]

@@ -342,9 +342,11 @@ impl Diffusion {
 
     /// Returns the link time of the write sets of EBs that reference `referenced_bytes`.
     pub fn estimate_write_set_time(&self, referenced_bytes: u64) -> Duration {
-        self.scheduler
-            .mesh
-            .get_transfer_time(referenced_bytes / WRITE_SET_SIZE_RATIO)
+        self.scheduler.mesh.get_transfer_time(
+            self.downloader
+                .write_set_sizes
+                .estimate_bytes(referenced_bytes),
+        )
     }
 
     pub fn poll_event(&mut self) -> Option<DiffusionEvent> {
@@ -422,8 +424,9 @@ impl Diffusion {
                 .then(|| gossip.offers.get_holders(hash.into()))
         };
         downloader.request_endorser_blocks(effects, scheduler, false, &find_holders);
-        // A node that catches up receives the effect of new bundles as write sets, and can use no other.
-        if effects.now < downloader.catch_up_deadline && !effects.readiness.may_report_chain() {
+        gossip.is_catching_up = !effects.readiness.may_report_chain()
+            && (effects.now < downloader.catch_up_deadline || self.snapshots.is_downloading());
+        if gossip.is_catching_up {
             return;
         }
         if verification::may_fetch(effects, Priority::Unreferenced) {

@@ -18,12 +18,8 @@ impl Diffusion {
     /// Subtracts a message that no request has paid for from the request budget. Without that, a node
     /// that requests at its full rate would keep a standing queue in front of its downlink.
     pub fn record_message(&mut self, now: Timestamp, message: &Message) {
-        if !matches!(message, Message::Diffusion(message) if message.is_data()) {
-            let bytes = minicbor::len(message) as u64 + PACKET_OVERHEAD_BYTES;
-            self.scheduler
-                .downlink
-                .take(now, bytes.min(MAX_CONTROL_CHARGE_BYTES));
-        }
+        let bytes = message.count_control_bytes().min(MAX_CONTROL_CHARGE_BYTES);
+        self.scheduler.downlink.take(now, bytes);
     }
 
     pub fn handle_message(&mut self, effects: &mut Effects, id: PeerId, message: DiffusionMessage) {
@@ -54,7 +50,9 @@ impl Diffusion {
                 queue_delay_ms,
                 offers,
                 requests,
+                is_catching_up,
             } => {
+                mesh[peer].is_catching_up = is_catching_up.unwrap_or(mesh[peer].is_catching_up);
                 mesh[peer].queue_delay = Duration::from_millis(queue_delay_ms.into());
                 mesh[peer].queue_reported_at = now;
                 gossip.handle_offers(effects, mesh, &downloader.cache, peer, offers);

@@ -63,6 +63,9 @@ pub(crate) struct Peer {
     /// The uplink queue that the peer reported last.
     pub queue_delay: Duration,
     pub queue_reported_at: Timestamp,
+    /// Whether the peer has reported that it catches up, and whether this node has reported that to it.
+    pub is_catching_up: bool,
+    pub is_catch_up_announced: bool,
     /// For everything but chunks, and for chunks.
     pub windows: [Window; 2],
     /// A decaying count of the chunks of new bodies that the peer delivered first, less a penalty for
@@ -95,6 +98,8 @@ impl Peer {
             round_trip_time: info.round_trip_time,
             queue_delay: Duration::ZERO,
             queue_reported_at: Timestamp::default(),
+            is_catching_up: false,
+            is_catch_up_announced: false,
             protocol_version: info.protocol_version,
             has_stake: false,
             is_own_producer: false,

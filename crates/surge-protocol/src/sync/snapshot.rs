@@ -178,7 +178,7 @@ impl SnapshotSync {
         };
         match diffusion.get_snapshot() {
             SnapshotStatus::Failed(reason) => Err(reason),
-            _ if attempt.deadline <= effects.now => {
+            _ if attempt.compute_deadline(diffusion) <= effects.now => {
                 self.timeout_factor *= 2;
                 Err("the attempt timed out".into())
             }

@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
-use surge_ledger::{ProtocolVersion, VerifiedTransaction};
+use surge_crypto::{Hash32, codec};
+use surge_ledger::{Datum, Output, ProtocolVersion, Value, VerifiedTransaction};
 use surge_protocol::{
     Admission, AdmissionStatus, ChainPoint, Message, Problem, Store,
     chain::ChainMessage,
@@ -34,11 +35,15 @@ impl Fixture {
     }
 
     fn with_chain(version: ProtocolVersion, confirmation_depth: u64) -> Self {
-        let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        let harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
             genesis.reset_to_version(version);
             genesis.consensus.confirmation_depth = confirmation_depth;
         });
         let data = harness.create_endorser_block(0..20);
+        Self::with_endorser_block(harness, data)
+    }
+
+    fn with_endorser_block(mut harness: Harness, data: Arc<EbData>) -> Self {
         let mut blocks = harness
             .network
             .commit_endorser_block(&harness.get_tip(), &data, &[])
@@ -475,4 +480,37 @@ fn body_with_an_out_of_order_commit_needs_no_eb_in_replay_or_backfill() {
             Some(Vec::new())
         );
     }
+}
+
+/// The snapshot has 1.2 MB of incompressible datums, which take two minutes of the link.
+#[test]
+fn snapshot_of_large_outputs_is_not_abandoned_while_it_fills_the_link() {
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.consensus.confirmation_depth = 1;
+    });
+    let network = harness.network.clone();
+    let payments = Vec::from_iter((0..1_500).map(|fund_index: usize| {
+        let hashes = (0..25).map(|index| Hash32::digest(&codec::encode(&(fund_index, index))));
+        let datum = codec::encode(&Vec::from_iter(hashes));
+        let (value, datum) = (Value::from_coin(5_000_000), Some(Datum::Inline(&datum)));
+        let output = Output::with_attachments(&network.wallet_address, &value, datum, None);
+        network.sign_transaction(
+            network
+                .begin_payment(fund_index)
+                .add_output(output.unwrap()),
+        )
+    }));
+    let bundles = payments
+        .chunks(10)
+        .map(|chunk| network.create_bundle(0, chunk));
+    harness.settings.link_bytes_per_s = 12_000;
+    let mut fixture = Fixture::with_endorser_block(harness, select_bundles(bundles.collect()));
+    fixture.offer_snapshot();
+    fixture.finalize_height(SNAPSHOT_HEIGHT);
+    fixture.harness.run_for_ms(170_000);
+    assert_eq!(
+        fixture.harness.get_metric("snapshot_failures_total", None),
+        0
+    );
+    assert!(fixture.harness.get_metric("skipped_blocks_total", None) > 0);
 }

@@ -89,6 +89,7 @@ impl Context {
                 queue_delay_ms: 0,
                 offers,
                 requests,
+                is_catching_up: None,
             },
         );
     }

@@ -12,3 +12,4 @@ mod regressions;
 mod run;
 mod scale_failures;
 mod slow_hosts;
+mod slow_links;

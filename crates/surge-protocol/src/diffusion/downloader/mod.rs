@@ -21,6 +21,7 @@ use self::assembly::{Assembly, AssemblyState};
 pub use self::demand::{Demand, EbDemand};
 use self::speculation::SpeculationAllowance;
 pub(super) use self::write_sets::WRITE_SET_SIZE_RATIO;
+use self::write_sets::WriteSetSizes;
 use super::{
     DiffusionEvent, DiffusionMessage, EbStatus, cache::BundleCache, chunks::ChunkExchange,
     verification::may_fetch, writer::ObjectWriter,
@@ -46,6 +47,7 @@ pub(super) struct Downloader {
     /// The peers whose last request for a write set segment failed.
     refusing_peers: PeerSet,
     pub write_set_count: u64,
+    pub write_set_sizes: WriteSetSizes,
 }
 
 impl Downloader {
@@ -63,6 +65,7 @@ impl Downloader {
             catch_up_deadline: Timestamp::default(),
             refusing_peers: PeerSet::default(),
             write_set_count: 0,
+            write_set_sizes: WriteSetSizes::default(),
         }
     }
 
@@ -149,8 +152,8 @@ impl Downloader {
                     segment_count += download.request_segments(
                         effects,
                         scheduler,
-                        eb,
-                        priority,
+                        (eb, priority),
+                        &self.write_set_sizes,
                         collection.sources.get_candidates(true),
                         self.refusing_peers,
                     );

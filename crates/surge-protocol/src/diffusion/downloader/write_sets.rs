@@ -28,6 +28,30 @@ pub(in crate::diffusion) const WRITE_SET_SIZE_RATIO: u64 = 6;
 /// link even with small EBs, and bounds the probes of peers that lack them.
 pub(super) const MAX_ACTIVE_SEGMENT_COUNT: usize = 64;
 
+/// Estimates the size of write sets from the recent segments. Large outputs, such as those with
+/// inline datums, make it several times the usual one.
+#[derive(Debug, Default)]
+pub(in crate::diffusion) struct WriteSetSizes {
+    segment_bytes: u64,
+    bundle_bytes: u64,
+}
+
+impl WriteSetSizes {
+    /// Segments are not verified yet, so none counts with more than the size of its bundles.
+    fn record_segment(&mut self, segment_bytes: u64, bundle_bytes: u64) {
+        const SAMPLE_COUNT: u64 = 16;
+        self.segment_bytes -= self.segment_bytes / SAMPLE_COUNT;
+        self.bundle_bytes -= self.bundle_bytes / SAMPLE_COUNT;
+        self.segment_bytes += segment_bytes.min(bundle_bytes);
+        self.bundle_bytes += bundle_bytes;
+    }
+
+    pub fn estimate_bytes(&self, bundle_bytes: u64) -> u64 {
+        let percent = 100 * self.segment_bytes / self.bundle_bytes.max(1);
+        (bundle_bytes.saturating_mul(percent) / 100).max(bundle_bytes / WRITE_SET_SIZE_RATIO)
+    }
+}
+
 /// A segment that has not been checked against its hash, because that needs the ledger.
 #[derive(Clone, Debug)]
 struct ReceivedSegment {
@@ -87,8 +111,8 @@ impl WriteSetDownload {
         &self,
         effects: &mut Effects,
         scheduler: &mut RequestScheduler,
-        eb: EbReference,
-        priority: Priority,
+        (eb, priority): (EbReference, Priority),
+        sizes: &WriteSetSizes,
         mut sources: PeerSet,
         refusing_peers: PeerSet,
     ) -> usize {
@@ -108,7 +132,7 @@ impl WriteSetDownload {
         for segment in &missing {
             let (key, bytes) = (
                 RequestKey::Segment(segment.key),
-                segment.bundle_bytes / WRITE_SET_SIZE_RATIO,
+                sizes.estimate_bytes(segment.bundle_bytes),
             );
             if scheduler.has_capacity(now)
                 && let Some(peer) = [sources & !refusing_peers, sources]
@@ -242,10 +266,12 @@ impl Downloader {
             form,
             bytes: bytes.clone(),
         });
+        let bundle_bytes = segment.bundle_bytes;
         if segments.iter().all(|segment| segment.received.is_some()) {
             self.events.push_back(DiffusionEvent::Progress);
         }
         self.refusing_peers.remove(peer);
+        self.write_set_sizes.record_segment(size, bundle_bytes);
         scheduler.finish_request(now, RequestKey::Segment(key), peer, size);
         true
     }
@@ -296,5 +322,23 @@ impl Downloader {
             mesh[peer].write_set_form = WriteSetForm::Full;
         }
         Some(sender)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn estimate_follows_the_segments_between_the_usual_size_and_that_of_the_bundles() {
+        let mut sizes = WriteSetSizes::default();
+        assert_eq!(sizes.estimate_bytes(600), 100);
+        for (segment_bytes, expected) in [(50_500, 300), (400_000, 600), (10, 100)] {
+            (0..200).for_each(|_| sizes.record_segment(segment_bytes, 100_000));
+            assert!(
+                sizes.estimate_bytes(600).abs_diff(expected) <= 6,
+                "{sizes:?}"
+            );
+        }
     }
 }

@@ -21,6 +21,8 @@ pub(super) struct BundleGossip {
     pub publisher: Publisher,
     /// A gateway reserves its uplink for its own bundles, and offers no others.
     pub is_gateway: bool,
+    /// A node that catches up receives the effect of new bundles as write sets, and can use no other.
+    pub is_catching_up: bool,
 }
 
 impl BundleGossip {
@@ -29,6 +31,7 @@ impl BundleGossip {
             offers: OfferTable::new(),
             publisher: Publisher::new(link_bytes_per_s),
             is_gateway: false,
+            is_catching_up: false,
         }
     }
 
@@ -109,7 +112,10 @@ impl BundleGossip {
             let peer = &mesh[index];
             let are_offers_due = !peer.unsent_offers.is_empty()
                 && peer.inventory_sent_at + MAINTENANCE_INTERVAL <= effects.now + TICK_INTERVAL / 2;
-            if are_offers_due || !peer.unsent_requests.is_empty() {
+            if are_offers_due
+                || !peer.unsent_requests.is_empty()
+                || peer.is_catch_up_announced != self.is_catching_up
+            {
                 self.send_inventory(effects, mesh, index);
             }
         }
@@ -120,10 +126,12 @@ impl BundleGossip {
             mesh.get_uplink_queue_delay() + GATEWAY_QUEUE_DELAY * self.is_gateway.into();
         let peer = &mut mesh[index];
         peer.inventory_sent_at = effects.now;
+        let was_catching_up = mem::replace(&mut peer.is_catch_up_announced, self.is_catching_up);
         let message = DiffusionMessage::Inventory {
             queue_delay_ms: u16::try_from(queue_delay.as_millis()).unwrap_or(u16::MAX),
             offers: mem::take(&mut peer.unsent_offers),
             requests: mem::take(&mut peer.unsent_requests),
+            is_catching_up: (self.is_catching_up != was_catching_up).then_some(self.is_catching_up),
         };
         mesh.send_control(effects, index, message);
     }

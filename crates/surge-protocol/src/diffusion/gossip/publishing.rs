@@ -33,10 +33,12 @@ struct PushedBundle {
 }
 
 impl PushedBundle {
-    /// Pushes the bundle to the better of two random peers that have not been sent it.
+    /// Pushes the bundle to the better of two random peers that have not been sent it. A peer that
+    /// catches up gets none, because the whole surge would leave no downlink for what it has missed.
     fn push_copy(&mut self, effects: &mut Effects, mesh: &mut Mesh) {
-        let candidates =
-            mesh.shuffle_push_targets(effects, mesh.members() & !self.targets, Peer::is_reliable);
+        let peers = (mesh.members() & !self.targets).iter();
+        let peers = peers.filter(|&peer| !mesh[peer].is_catching_up).collect();
+        let candidates = mesh.shuffle_push_targets(effects, peers, Peer::is_reliable);
         let sample = candidates.into_iter().take(2);
         if let Some(peer) = sample.min_by_key(|&peer| mesh[peer].queue_delay) {
             mesh.send_data(
@@ -114,7 +116,9 @@ impl Publisher {
         };
         (0..copy_count).for_each(|_| pushed.push_copy(effects, mesh));
         // A node without peers offers the bundle when one subscribes.
-        if !pushed.targets.is_empty() {
+        if pushed.targets.is_empty() {
+            queue_offers(mesh, bundle, PeerSet::default());
+        } else {
             self.pushed.insert(bundle.hash().into(), pushed);
         }
     }

@@ -31,6 +31,8 @@ pub(super) struct Download {
     /// The decoded index and the node's own outputs.
     index: Option<(Arc<SnapshotIndex>, OutputChunk)>,
     decoded_bytes: usize,
+    /// Size of the requested parts that have arrived.
+    pub received_bytes: u64,
     /// Size of the last part, as an estimate of the next.
     part_bytes: u64,
     progress_time: Timestamp,
@@ -44,6 +46,7 @@ impl Download {
             decoding: BTreeMap::new(),
             index: None,
             decoded_bytes: 0,
+            received_bytes: 0,
             part_bytes: PAGE_BYTES as u64,
             progress_time: effects.now,
         }
@@ -154,6 +157,7 @@ impl Diffusion {
         let index = key.index as usize;
         let used_fingerprints = download.missing.swap_remove(&index)?;
         download.decoding.insert(index, (sender, used_fingerprints));
+        download.received_bytes += bytes.len() as u64;
         download.part_bytes = bytes.len().clamp(PAGE_BYTES / 8, 2 * PAGE_BYTES) as u64;
         let (base, dictionary) = (
             download.select_base(snapshot, index),

@@ -110,6 +110,11 @@ impl SnapshotExchange {
         self.demand = demand;
     }
 
+    pub fn is_downloading(&self) -> bool {
+        (self.download.as_ref())
+            .is_some_and(|download| matches!(download.status, SnapshotStatus::Missing))
+    }
+
     fn get_target(&self) -> Option<ChainPoint> {
         self.download.as_ref()?;
         Some(self.snapshot.as_ref()?.descriptor.block)
@@ -143,6 +148,13 @@ impl Diffusion {
     pub fn get_snapshot(&self) -> SnapshotStatus {
         let download = self.snapshots.download.as_ref();
         download.map_or(SnapshotStatus::Missing, |download| download.status.clone())
+    }
+
+    /// Returns the link time of the parts that have arrived, of which at most `max_bytes` count.
+    pub fn get_snapshot_transfer_time(&self, max_bytes: u64) -> Duration {
+        let download = self.snapshots.download.as_ref();
+        let bytes = download.map_or(0, |download| download.received_bytes);
+        self.scheduler.mesh.get_transfer_time(bytes.min(max_bytes))
     }
 
     pub(super) fn handle_snapshot_message(

@@ -14,6 +14,7 @@ fn create_inventory(offers: impl IntoIterator<Item = BundleOffer>) -> DiffusionM
         queue_delay_ms: 0,
         offers: offers.into_iter().collect(),
         requests: Vec::new(),
+        is_catching_up: None,
     }
 }
 

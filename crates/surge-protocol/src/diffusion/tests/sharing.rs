@@ -82,6 +82,7 @@ fn producers_of_a_relay_together_get_half_of_its_uplink_first() {
                 queue_delay_ms: 0,
                 offers: Vec::new(),
                 requests,
+                is_catching_up: None,
             },
         );
     }
@@ -124,6 +125,7 @@ fn offer_of_an_unregistered_origin_serves_an_eb_that_needs_the_bundle() {
             queue_delay_ms: 0,
             offers,
             requests: Vec::new(),
+            is_catching_up: None,
         },
     );
     network.run_for_ms(500);
@@ -186,6 +188,7 @@ fn spam_of_a_near_peer_does_not_precede_the_regular_bundle_of_a_far_peer() {
             queue_delay_ms: 0,
             offers: offers.collect(),
             requests: Vec::new(),
+            is_catching_up: None,
         };
         node.receive_message(peer, message);
     }

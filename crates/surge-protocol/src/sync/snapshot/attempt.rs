@@ -22,7 +22,10 @@ use crate::{
 pub(super) struct Attempt {
     pub target: ChainPoint,
     pub start_time: Timestamp,
-    pub deadline: Timestamp,
+    /// The deadline before any part has arrived.
+    deadline: Timestamp,
+    /// Size of the EBs up to `target`, which bounds that of their outputs.
+    referenced_bytes: u64,
     /// The newest ancestor of `target` that the node had executed at `start_time`.
     base: Arc<AppliedBlock>,
     /// The blocks after `base`, up to `target`. Empty until their certificates are verified.
@@ -49,8 +52,10 @@ impl Attempt {
         let get_block = |hash| Some((chain.get_anchor(&hash)?, diffusion.get_body(&hash)?));
         let blocks = headers.iter().map(Header::hash).map(get_block);
         let blocks: Vec<_> = blocks.collect::<Option<_>>()?;
-        let commit_count: usize = blocks.iter().map(|(_, body)| body.commits().len()).sum();
-        let cost = cost::VERIFY_CERTIFICATE * commit_count as u32;
+        let commits = blocks.iter().flat_map(|(_, body)| body.commits());
+        let cost = cost::VERIFY_CERTIFICATE * commits.clone().count() as u32;
+        let sizes = commits.map(|commit| commit.announcement.proposal.eb.referenced_bytes());
+        let referenced_bytes = sizes.sum();
         let (config, parent) = (config.clone(), base.clone());
         let job = Job::new(
             "verify_skipped_blocks",
@@ -66,6 +71,7 @@ impl Attempt {
             target,
             start_time: effects.now,
             deadline: effects.now + timeout,
+            referenced_bytes,
             base,
             blocks: Vec::new(),
             state_hash: None,
@@ -73,6 +79,12 @@ impl Attempt {
             next_request_time: effects.now,
             reply: None,
         })
+    }
+
+    /// The timeout assumes small outputs. So each part postpones the deadline by twice its link time,
+    /// which keeps a download that uses half of the link.
+    pub fn compute_deadline(&self, diffusion: &Diffusion) -> Timestamp {
+        self.deadline + 2 * diffusion.get_snapshot_transfer_time(self.referenced_bytes / 2)
     }
 
     pub fn set_blocks(&mut self, blocks: Vec<SnapshotBlock>) {
