@@ -10,20 +10,20 @@ ready and answered 404 for it in 60 of 60 queries.
 its last block again without end, although one nomination lets the next committee confirm alone.
 
 **Fix.** `finality/evidence.rs` weighs the same voters in every committee that may be confirming: the target's; the next one,
-once the target's epoch has ended; and under protocol version 1, which has no nomination, the source's. A
-link that justifies a new block and still nominates a block of the target's epoch needs only its own committee, so an ordinary epoch change costs no readiness.
+once the target's epoch has ended; and under protocol version 1, which has no nomination, the source's.
 
 The report proposed to require the next committee once the node has voted for or stored the nomination. That misses a
 relay that never saw the certificate, a pool that restarted after its vote, and version 1. The rule above needs no state.
 
-**Cost.** No format or message changes. A pool votes only where it has a seat. If silent pools and those without a seat in one epoch together hold half of the
-next epoch's stake, and confirmation pauses across that boundary, nodes report no absence until it resumes.
+**Two failed exceptions.** A pool votes only where it has a seat, so the first fix exempted a link that still nominated a block of its own epoch. A second tester, a model,
+let the former committee renew such a nomination after a crash, and it denied a confirmed payment for 12 s. The exception was then limited to links that justify a new block. A third tester,
+a model, got such a link from a committee that had restored a backup (13 s), and saw readiness lapse for 10 to 13 s without any fault, in rounds with no new block. And with a new
+pool of 30%, and 30% of the former committee down across the boundary, no node was ready in 60 queries.
 
-**Review.** A second tester, a model, found that the exception first covered every finalizing link. After a crash, the former committee renewed its
-old nomination in such a link, and denied a confirmed payment for 12 s. The exception now needs a link that justifies a new block.
+**Heartbeats.** Nothing that the former committee signs can show what its successor does, so the exception is gone. Once the target's epoch has ended, the
+next committee signs that target itself, in a domain of its own. All its pools do, because a certificate can omit a small pool that is about to be a large one.
 
-That tester also measured the cost: with a new pool of 30%, and 30% of the former committee down across the boundary, no node was ready in 60 queries. This
-is open, and has an expected-failure test. It needs a heartbeat from pools without a seat, which is a new message. Accepting less than a majority would tolerate less dishonest stake.
+**Cost.** A vote subject in wire version 5. From an epoch boundary until a block of the new epoch is justified, a pool casts two votes per round. Pools of
+earlier releases count only through their checkpoint votes. If those and the heartbeats miss a majority of the next committee, nodes report no absence for that time.
 
-**Tests.** `tests/node/committee_change.rs` in `surge-protocol`. Its two tests of a missing majority failed before the fix. The tester's
-script passed once with and once without its trigger.
+**Tests.** `tests/node/committee_change.rs` in `surge-protocol`. Each test but that of the new subject failed before its fix. One had asserted the exception, and now asserts the opposite.

@@ -4,7 +4,7 @@ use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::{Hash32, bls, codec};
 use surge_ledger::Coin;
 
-use crate::{AnnouncementId, Bitmap, CheckpointLink, Committee, SeatIndex};
+use crate::{AnnouncementId, Bitmap, Checkpoint, CheckpointLink, Committee, SeatIndex};
 
 /// What a vote endorses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]
@@ -15,6 +15,10 @@ pub enum VoteSubject {
     /// The link's source is justified, and its target is on the voter's chain.
     #[n(1)]
     Checkpoint(#[n(0)] CheckpointLink),
+    /// This checkpoint is the voter's target in its round. The committee after the checkpoint's
+    /// signs it, to show that it is not confirming blocks yet.
+    #[n(2)]
+    Heartbeat(#[n(0)] Checkpoint),
 }
 
 impl VoteSubject {
@@ -24,6 +28,7 @@ impl VoteSubject {
         let domain = match self {
             Self::EndorserBlock(_) => "surge/vote/endorser-block/v1",
             Self::Checkpoint(_) => "surge/vote/checkpoint/v1",
+            Self::Heartbeat(_) => "surge/vote/heartbeat/v1",
         };
         Hash32::digest_parts(domain, &[genesis_hash.as_ref(), &codec::encode(self)])
     }

@@ -340,7 +340,7 @@ fn vote_and_finality_messages_match_the_schema() {
                 excluded_seats: certificate.signers.clone(),
             },
             VoteMessage::Votes {
-                subject,
+                subject: VoteSubject::Heartbeat(checkpoint),
                 votes: vec![vote],
             },
             VoteMessage::CertificateRequest {

@@ -1,56 +1,117 @@
 //! Decides whether the voters of a link rule out that other pools confirm blocks without them.
 
-use std::{collections::BTreeSet, iter, ops::RangeInclusive};
+use std::{collections::BTreeSet, sync::Arc};
 
-use surge_consensus::{AppliedBlock, Bitmap, ChainConfig, CheckpointLink, Committee};
+use surge_consensus::{
+    AppliedBlock, Bitmap, ChainConfig, Checkpoint, CheckpointLink, Committee, PoolKeys, Round,
+    VoteSubject,
+};
 use surge_ledger::{Coin, PoolId};
 
-use crate::ChainView;
+use crate::{ChainView, Effects, votes::VotePool};
 
-/// Returns whether the pools at `voted_seats` of the target's committee have a majority in every
-/// committee that may be confirming blocks. `target` is the block of `link.target`.
+/// Lets the next committee vouch for the target of each round, including pools that have no seat
+/// yet or whose votes a certificate omits.
+#[derive(Debug)]
+pub(super) struct Heartbeats {
+    config: Arc<ChainConfig>,
+    /// The pool signs only for later rounds.
+    start_round: Round,
+    /// The target that was opened last, and whether the pool could sign then.
+    open_target: Option<(Checkpoint, bool)>,
+}
+
+impl Heartbeats {
+    pub fn new(config: Arc<ChainConfig>, start_round: Round) -> Self {
+        Self {
+            config,
+            start_round,
+            open_target: None,
+        }
+    }
+
+    /// Opens and signs the heartbeat on `target`, if the epoch of its block has ended and the
+    /// next committee differs.
+    pub fn open_subject(
+        &mut self,
+        effects: &mut Effects,
+        view: &ChainView,
+        target: Checkpoint,
+        votes: &mut VotePool,
+        keys: Option<&PoolKeys>,
+    ) {
+        if self.open_target != Some((target, keys.is_some()))
+            && let Some(block) = view.get_block(target.height)
+            && block.hash == target.block
+            && has_epoch_ended(&self.config, block, target.round)
+            && let Some(committee) = block.praos.get_committee(target.snapshot_index + 1)
+            && !has_same_stake(&block.praos.context().committee, &committee)
+        {
+            self.open_target = Some((target, keys.is_some()));
+            let subject = VoteSubject::Heartbeat(target);
+            let round_end = self.config.get_round_start(target.round + 1);
+            votes.open_subject(effects, subject, committee, round_end, round_end);
+            if let Some(keys) = keys.filter(|_| target.round > self.start_round) {
+                votes.cast_vote(effects, subject, keys);
+            }
+        }
+    }
+}
+
+/// Returns whether the pools at `voted_seats` of the target's committee, and those that signed its
+/// heartbeat, have a majority in every committee that may be confirming blocks. `target` is the
+/// block of `link.target`.
+///
+/// The next committee needs only one nomination of a block of its epoch, and even its signers may
+/// never have received that certificate. So it counts from the start of that epoch. Protocol version 1
+/// changes the committee without a nomination, so there the source's committee may be confirming too.
 pub(super) fn has_every_majority(
     config: &ChainConfig,
-    view: &ChainView,
+    votes: &VotePool,
     target: &AppliedBlock,
     link: &CheckpointLink,
     voted_seats: &Bitmap,
 ) -> bool {
-    let seats = target.praos.context().committee.seats();
-    let voters = voted_seats.iter_ones().filter_map(|index| seats.get(index));
-    let voter_ids = voters.map(|seat| seat.pool_id).collect();
-    list_snapshot_indexes(config, view, target, link).all(|index| {
+    let committee = &target.praos.context().committee;
+    let mut voter_ids = BTreeSet::from_iter(iter_pool_ids(committee, voted_seats));
+    let mut last_index = link.target.snapshot_index;
+    if has_epoch_ended(config, target, link.target.round) {
+        last_index += 1;
+        if let Some(committee) = target.praos.get_committee(last_index) {
+            let subject = VoteSubject::Heartbeat(link.target);
+            let seats = match votes.get_certificate(&subject) {
+                Some(certificate) => &certificate.signers,
+                None => &votes.collect_voted_seats([subject], &committee),
+            };
+            voter_ids.extend(iter_pool_ids(&committee, seats));
+        }
+    }
+    let first = match link.source.state_hash {
+        Some(_) => link.target,
+        None => link.source,
+    };
+    (first.snapshot_index..=last_index).all(|index| {
         (target.praos.get_committee(index))
             .is_some_and(|committee| has_majority(&committee, &voter_ids))
     })
 }
 
-/// Lists the stake snapshots whose committees may be confirming blocks in the round of `link`.
-///
-/// The next committee needs only one nomination of a block of its epoch, and this node may never
-/// have received that certificate. So it counts from the start of that epoch, unless `link` shows
-/// that its voters still nominate earlier blocks. Only a link that justifies a new block shows that,
-/// because any other may merely renew an old nomination. Protocol version 1 changes the
-/// committee without a nomination, so there the source's committee may be confirming too.
-fn list_snapshot_indexes(
-    config: &ChainConfig,
-    view: &ChainView,
-    target: &AppliedBlock,
-    link: &CheckpointLink,
-) -> RangeInclusive<u64> {
-    let is_in_later_epoch = |slot| config.get_epoch(slot) > target.praos.context().epoch;
-    let mut blocks = iter::once(&view.confirmed).chain(&view.unconfirmed);
-    let may_have_changed =
-        is_in_later_epoch(config.get_slot(config.get_round_start(link.target.round)))
-            && !(link.target.height > link.source.height
-                && blocks.any(|block| {
-                    Some(block.hash) == link.nominee && !is_in_later_epoch(block.slot)
-                }));
-    let first = match link.source.state_hash {
-        Some(_) => link.target,
-        None => link.source,
-    };
-    first.snapshot_index..=link.target.snapshot_index + u64::from(may_have_changed)
+fn has_epoch_ended(config: &ChainConfig, block: &AppliedBlock, round: Round) -> bool {
+    config.get_epoch(config.get_slot(config.get_round_start(round))) > block.praos.context().epoch
+}
+
+fn has_same_stake(left: &Committee, right: &Committee) -> bool {
+    let [left_seats, right_seats] = [left, right].map(|committee| {
+        committee
+            .seats()
+            .iter()
+            .map(|seat| (seat.pool_id, seat.stake))
+    });
+    left.total_stake() == right.total_stake() && left_seats.eq(right_seats)
+}
+
+fn iter_pool_ids(committee: &Committee, seats: &Bitmap) -> impl Iterator<Item = PoolId> {
+    (seats.iter_ones()).filter_map(|index| Some(committee.seats().get(index)?.pool_id))
 }
 
 /// A committee without stake has no block to confirm.

@@ -9,8 +9,10 @@ use surge_consensus::{
 use surge_ledger::{PoolId, Slot};
 
 use super::{
-    Proofs, departures::DepartureDetector, evidence::has_every_majority, get_committee,
-    get_max_snapshot_index,
+    Proofs,
+    departures::DepartureDetector,
+    evidence::{Heartbeats, has_every_majority},
+    get_committee, get_max_snapshot_index,
 };
 use crate::votes::VotePool;
 use crate::{ChainView, Effects};
@@ -23,6 +25,7 @@ const CUTOFF_DELTA_COUNT: u64 = 2;
 pub(super) struct Rounds {
     config: Arc<ChainConfig>,
     voter: CheckpointVoter,
+    heartbeats: Heartbeats,
     /// The link that was opened last, and the pool if it could vote then.
     open_link: Option<(CheckpointLink, Option<PoolId>)>,
     /// The newest round in which a majority of stake voted for a checkpoint on this node's chain.
@@ -52,6 +55,7 @@ impl Rounds {
     ) -> Self {
         Self {
             voter: CheckpointVoter::new(config.get_round(signing_floor)),
+            heartbeats: Heartbeats::new(config.clone(), config.get_round(signing_floor)),
             config,
             open_link: None,
             evidence_round: None,
@@ -86,9 +90,15 @@ impl Rounds {
         let voted = majority
             .as_ref()
             .map(|(link, seats)| (link.target, Some((link, seats))));
-        for (checkpoint, votes) in iter::once((state.justified, certified)).chain(voted) {
+        for (checkpoint, voters) in iter::once((state.justified, certified)).chain(voted) {
             if self.check_freshness(effects.now, checkpoint.round) {
-                self.record_evidence(checkpoint, votes, view, unexecuted_slots.len() as Height);
+                self.record_evidence(
+                    checkpoint,
+                    voters,
+                    votes,
+                    view,
+                    unexecuted_slots.len() as Height,
+                );
             }
         }
 
@@ -126,6 +136,13 @@ impl Rounds {
                 tracing::debug!(link.source.round, link.target.round, link.target.height, ?link.nominee, "voting for a checkpoint");
                 votes.cast_vote(effects, subject, keys);
             }
+        }
+        // The certificate can arrive before the node opens the link.
+        let open_target =
+            (self.open_link).and_then(|(link, _)| (!link.is_reset()).then_some(link.target));
+        let mut targets = iter::once(state.justified).chain(open_target);
+        if let Some(target) = targets.find(|target| target.round == round) {
+            (self.heartbeats).open_subject(effects, view, target, votes, keys);
         }
     }
 
@@ -218,12 +235,13 @@ impl Rounds {
     }
 
     /// Counts the round of `checkpoint`, for which a majority voted, if its block is as deep here
-    /// as it was for those voters, and has the state that they computed. `votes` has their link and
+    /// as it was for those voters, and has the state that they computed. `voters` has their link and
     /// their seats, except for the genesis.
     fn record_evidence(
         &mut self,
         checkpoint: Checkpoint,
-        votes: Option<(&CheckpointLink, &Bitmap)>,
+        voters: Option<(&CheckpointLink, &Bitmap)>,
+        votes: &VotePool,
         view: &ChainView,
         unexecuted_count: Height,
     ) {
@@ -236,8 +254,8 @@ impl Rounds {
             && self
                 .config
                 .is_deep(block.height, view.tip().height + unexecuted_count)
-            && votes.is_none_or(|(link, seats)| {
-                has_every_majority(&self.config, view, block, link, seats)
+            && voters.is_none_or(|(link, seats)| {
+                has_every_majority(&self.config, votes, block, link, seats)
             })
         {
             self.evidence_round = Some(checkpoint.round);

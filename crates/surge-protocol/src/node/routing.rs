@@ -264,6 +264,7 @@ impl Node {
                     .handle_certificate(effects, id, certificate, signer_stake);
                 self.health.progress.record_certificate();
             }
+            VoteSubject::Heartbeat(_) => {}
             VoteSubject::Checkpoint(link) => {
                 self.finality.handle_certificate(
                     effects,

@@ -103,7 +103,7 @@ impl SubjectContext {
         function: impl FnOnce(&Self, &VoteCache) -> Outcome + Send + 'static,
     ) -> Job {
         let priority = match self.subject {
-            VoteSubject::Checkpoint(_) => JobPriority::Checkpoint,
+            VoteSubject::Checkpoint(_) | VoteSubject::Heartbeat(_) => JobPriority::Checkpoint,
             VoteSubject::EndorserBlock(_) => JobPriority::Vote,
         };
         Job::new(name, priority, cost, move |context| VoteJobResult {

@@ -2,6 +2,9 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{Bitmap, Certificate, Vote, VoteSubject};
+use surge_ledger::ProtocolVersion;
+
+use crate::VersionedMessage;
 
 /// Upper bound on the votes in one [`VoteMessage::Votes`].
 pub const MAX_VOTES_PER_MESSAGE: usize = 1_024;
@@ -49,4 +52,23 @@ pub enum VoteMessage {
     },
 }
 
-impl crate::VersionedMessage for VoteMessage {}
+impl VersionedMessage for VoteSubject {
+    fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Heartbeat(_) => ProtocolVersion::V4,
+            Self::EndorserBlock(_) | Self::Checkpoint(_) => ProtocolVersion::V1,
+        }
+    }
+}
+
+impl VersionedMessage for VoteMessage {
+    fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::OwnVote { subject, .. }
+            | Self::VoteRequest { subject, .. }
+            | Self::Votes { subject, .. }
+            | Self::CertificateRequest { subject }
+            | Self::Certificate { subject, .. } => subject.get_min_version(),
+        }
+    }
+}

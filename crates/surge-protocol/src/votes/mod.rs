@@ -26,8 +26,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surge_consensus::{
-    Bitmap, BlockHash, Certificate, ChainConfig, Committee, Header, PoolKeys, Round, Timestamp,
-    Vote, VoteSubject,
+    Bitmap, BlockHash, Certificate, ChainConfig, CheckpointLink, Committee, Header, PoolKeys,
+    Round, Timestamp, Vote, VoteSubject,
 };
 use surge_crypto::codec;
 use surge_ledger::Coin;
@@ -149,8 +149,9 @@ impl VotePool {
         self.collectors
             .insert(subject, Collector::new(context, effects.now, voting_ends));
         self.expiry_times.insert(subject, expires);
-        if let VoteSubject::Checkpoint(link) = subject
-            && let Some(route) = self.find_checkpoint_route(effects, link.target.round)
+        if let VoteSubject::Checkpoint(CheckpointLink { target, .. })
+        | VoteSubject::Heartbeat(target) = subject
+            && let Some(route) = self.find_checkpoint_route(effects, target.round)
         {
             self.set_route(&subject, route);
         }
@@ -213,7 +214,9 @@ impl VotePool {
         }];
         // A checkpoint vote also attests that the blocks and certificates written earlier are durable.
         let ticket = match subject {
-            VoteSubject::Checkpoint(_) => effects.write_urgently(records),
+            VoteSubject::Checkpoint(_) | VoteSubject::Heartbeat(_) => {
+                effects.write_urgently(records)
+            }
             VoteSubject::EndorserBlock(_) => effects.write(records),
         };
         self.unwritten_votes.push((ticket, subject, vote));
@@ -269,7 +272,9 @@ impl VotePool {
         let durable_votes =
             self.unwritten_votes
                 .extract_if(.., |(ticket, subject, _)| match subject {
-                    VoteSubject::Checkpoint(_) => *ticket <= effects.written_ticket,
+                    VoteSubject::Checkpoint(_) | VoteSubject::Heartbeat(_) => {
+                        *ticket <= effects.written_ticket
+                    }
                     VoteSubject::EndorserBlock(_) => effects.is_signature_durable(*ticket),
                 });
         for (_, subject, vote) in Vec::from_iter(durable_votes) {
@@ -441,7 +446,7 @@ impl VotePool {
     fn evict_subject(&mut self) {
         let ranks = self.expiry_times.iter().map(|(subject, expires)| {
             (
-                matches!(subject, VoteSubject::Checkpoint(_)),
+                !matches!(subject, VoteSubject::EndorserBlock(_)),
                 *expires,
                 *subject,
             )

@@ -99,7 +99,7 @@ fn votes_need_a_majority_of_the_next_committee_even_if_the_node_missed_its_nomin
 }
 
 #[test]
-fn committee_suffices_while_it_nominates_new_blocks_of_its_own_epoch_but_not_for_a_renewal() {
+fn former_committee_is_no_evidence_even_if_it_justifies_and_nominates_blocks_of_its_own_epoch() {
     let (mut harness, last_block) = create_committee_change([80, 19, 1], 4);
     certify_block(&mut harness, &last_block, Some(last_block.hash), 0..1);
     assert_eq!(
@@ -119,5 +119,53 @@ fn committee_suffices_while_it_nominates_new_blocks_of_its_own_epoch_but_not_for
         0..1,
     ))));
     harness.run_for_ms(100);
-    assert_eq!(harness.readiness.check_absence(), Ok(()));
+    // A committee that has restored a backup signs such a link after its successor has confirmed blocks.
+    assert_eq!(
+        harness.readiness.check_absence(),
+        Err(Problem::NoMajorityEvidence)
+    );
+}
+
+/// Pool 2 and the node's pool are a majority of the next committee, but the latter has no seat yet.
+#[test]
+fn pool_without_a_seat_in_the_former_committee_counts_toward_the_next_majority() {
+    let (mut harness, _) = create_committee_change([60, 20, 20], 3);
+    let config = harness.network.config.clone();
+    harness.run_until(config.get_round_start(config.get_round(harness.now) + 1));
+    let source = harness.disk.justified.as_ref().unwrap().link.target;
+    let target = Checkpoint {
+        round: config.get_round(harness.now),
+        ..source
+    };
+    for pool_index in [0, 2] {
+        harness.send_checkpoint_vote(
+            pool_index,
+            CheckpointLink {
+                source,
+                target,
+                nominee: None,
+            },
+        );
+    }
+    assert!(
+        harness.readiness.is_ready(),
+        "a majority of both committees runs, but the node is not ready"
+    );
+}
+
+#[test]
+fn heartbeat_completes_the_majority_of_the_next_committee() {
+    // Pool 1 has a quorum of the next committee, or only a majority.
+    for percents in [[80, 19, 1], [80, 12, 8]] {
+        let (mut harness, last_block) = create_committee_change(percents, 4);
+        let config = harness.network.config.clone();
+        let round = config.get_round(harness.now) + 1;
+        harness.run_until(config.get_round_start(round));
+        certify_block(&mut harness, &last_block, None, 0..1);
+        for (round, is_ready) in [(round - 1, false), (round, true)] {
+            let target = Checkpoint::from_block(&last_block, round);
+            harness.send_vote(1, VoteSubject::Heartbeat(target), target.snapshot_index + 1);
+            assert_eq!(harness.readiness.may_report_absence(), is_ready);
+        }
+    }
 }

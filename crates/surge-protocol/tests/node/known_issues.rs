@@ -1,6 +1,6 @@
 //! Expected failures: each test asserts the correct behaviour for a known issue of the README.
 
-use surge_consensus::{ChainRule, Checkpoint, CheckpointLink, testing::BlockContent};
+use surge_consensus::{ChainRule, testing::BlockContent};
 use surge_protocol::{ChainPoint, finality::SigningRecord};
 
 use crate::{
@@ -131,33 +131,5 @@ fn node_catches_up_from_pruned_peers_across_two_epoch_boundaries() {
     assert!(
         catch_up_from_pruned_peer(2),
         "the node has not caught up after 30 rounds"
-    );
-}
-
-/// Pool 2 and the node's pool are a majority of the next committee, but the latter has no seat yet.
-#[test]
-#[should_panic(expected = "a majority of both committees runs, but the node is not ready")]
-fn pool_without_a_seat_in_the_former_committee_counts_toward_the_next_majority() {
-    let (mut harness, _) = crate::committee_change::create_committee_change([60, 20, 20], 3);
-    let config = harness.network.config.clone();
-    harness.run_until(config.get_round_start(config.get_round(harness.now) + 1));
-    let source = harness.disk.justified.as_ref().unwrap().link.target;
-    let target = Checkpoint {
-        round: config.get_round(harness.now),
-        ..source
-    };
-    for pool_index in [0, 2] {
-        harness.send_checkpoint_vote(
-            pool_index,
-            CheckpointLink {
-                source,
-                target,
-                nominee: None,
-            },
-        );
-    }
-    assert!(
-        harness.readiness.is_ready(),
-        "a majority of both committees runs, but the node is not ready"
     );
 }

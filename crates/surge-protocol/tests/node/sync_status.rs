@@ -61,16 +61,19 @@ impl Harness {
     }
 
     pub fn send_checkpoint_vote(&mut self, pool_index: usize, link: CheckpointLink) {
-        let subject = VoteSubject::Checkpoint(link);
+        self.send_vote(
+            pool_index,
+            VoteSubject::Checkpoint(link),
+            link.target.snapshot_index,
+        );
+    }
+
+    pub fn send_vote(&mut self, pool_index: usize, subject: VoteSubject, snapshot_index: u64) {
         let keys = self.network.get_pool_keys(pool_index);
         let vote = Vote {
-            seat: (self
-                .get_tip()
-                .praos
-                .get_committee(link.target.snapshot_index)
-                .unwrap())
-            .find_seat(&keys.pool_id)
-            .unwrap(),
+            seat: (self.get_tip().praos.get_committee(snapshot_index).unwrap())
+                .find_seat(&keys.pool_id)
+                .unwrap(),
             signature: subject.sign(&self.network.config.genesis_hash, &keys.voting_keys[0]),
         };
         self.send_message(VoteMessage::OwnVote { subject, vote });

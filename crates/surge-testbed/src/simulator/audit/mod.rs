@@ -6,7 +6,7 @@ mod tests;
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
-use surge_consensus::{AnnouncementId, BlockHash, FollowUp, Round, Vote, VoteSubject};
+use surge_consensus::{AnnouncementId, BlockHash, Checkpoint, FollowUp, Round, Vote, VoteSubject};
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{PoolId, Slot};
 use surge_protocol::{
@@ -25,6 +25,7 @@ enum Duty {
     FollowUp { anchor: BlockHash, index: u16 },
     EbVote { issuer: PoolId, slot: Slot },
     CheckpointVote(Round),
+    Heartbeat(Checkpoint),
 }
 
 /// The signing history of one pool.
@@ -186,6 +187,10 @@ impl SigningAudit {
                     self.check_source_round(link.source.round);
                     Some(Duty::CheckpointVote(link.target.round))
                 }
+                VoteMessage::OwnVote {
+                    subject: VoteSubject::Heartbeat(target),
+                    ..
+                } => Some(Duty::Heartbeat(target)),
                 _ => None,
             },
         }
