@@ -1,6 +1,7 @@
 //! Model checks and examples of the checkpoint rules, on the production rule functions.
 
 mod casper;
+mod cool_down;
 mod links;
 mod nomination;
 

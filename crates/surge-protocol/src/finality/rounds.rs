@@ -4,7 +4,7 @@ use std::{iter, sync::Arc, time::Duration};
 
 use surge_consensus::{
     Bitmap, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter,
-    FinalityState, Height, PoolKeys, Round, Timestamp, VoteSubject,
+    CrashExemption, FinalityState, Height, PoolKeys, Round, Timestamp, VoteSubject,
 };
 use surge_ledger::{PoolId, Slot};
 
@@ -37,6 +37,7 @@ pub(super) struct Rounds {
     stored_round: Round,
     departures: DepartureDetector,
     pub cool_down_end_round: Round,
+    pub crash_exemption: CrashExemption,
     /// The link of `open_link`'s round with its nominee, if pools in a cool-down may omit that.
     contested_link: Option<CheckpointLink>,
     /// The newest round in which this pool, or enough stake to block a quorum, omitted the nominee.
@@ -52,6 +53,7 @@ impl Rounds {
         stored_round: Round,
         departures: DepartureDetector,
         cool_down_end_round: Round,
+        crash_exemption: CrashExemption,
     ) -> Self {
         Self {
             voter: CheckpointVoter::new(config.get_round(signing_floor)),
@@ -63,6 +65,7 @@ impl Rounds {
             stored_round,
             departures,
             cool_down_end_round,
+            crash_exemption,
             contested_link: None,
             cool_down_round: None,
             is_reset_vote_due: false,
@@ -84,6 +87,7 @@ impl Rounds {
         if keys.is_some() {
             self.departures.finish_replay();
         }
+        (self.departures).record_tip_height(view.tip().height + unexecuted_slots.len() as Height);
         let majority = self.count_votes(state, view, votes);
         let certified =
             (proofs.justified.as_ref()).map(|proof| (&proof.link, &proof.certificate.signers));
@@ -147,7 +151,7 @@ impl Rounds {
     }
 
     /// Starts a cool-down if the pool voted for the newest nomination, `certificate`, and left its
-    /// nominee for a longer fork before the certificate arrived.
+    /// nominee for a longer fork before the certificate arrived. A [`CrashExemption`] can suspend it.
     ///
     /// Returning to that nominee discards honest blocks, which helps the withholder win the next
     /// fork. Without new nominees it cannot repeat that until the honest chain has regained its lead.
@@ -172,6 +176,12 @@ impl Rounds {
         }
         if self.departures.has_left_nominee(view, certificate) {
             self.cool_down_end_round = round + round_count;
+            self.crash_exemption.record_cool_down(
+                link.target.round,
+                self.cool_down_end_round,
+                self.config.get_slot(now),
+                self.departures.get_tip_height(view),
+            );
             tracing::warn!(
                 link.target.round,
                 self.cool_down_end_round,
@@ -281,8 +291,11 @@ impl Rounds {
         let cutoff_slot =
             round_slot.saturating_sub(CUTOFF_DELTA_COUNT * config.consensus.delta_slots);
         let slots = (view.unconfirmed.iter().map(|block| &block.slot)).chain(unexecuted_slots);
-        let cutoff_height =
-            view.confirmed.height + slots.filter(|&&slot| slot <= cutoff_slot).count() as Height;
+        let get_height = |max_slot| {
+            view.confirmed.height
+                + slots.clone().filter(|&&slot| slot <= max_slot).count() as Height
+        };
+        let cutoff_height = get_height(cutoff_slot);
         let blocks = iter::once(&view.confirmed).chain(&view.unconfirmed).rev();
         let chain = blocks.map(|block| Checkpoint::from_block(block, round));
         let link = state.select_link(chain, |checkpoint| {
@@ -298,7 +311,8 @@ impl Rounds {
         // duration would permit several reversals within `security_parameter` blocks.
         let end_height = state.justified.height + config.consensus.security_parameter;
         let is_in_cool_down = self.cool_down_end_round > 0
-            && (round < self.cool_down_end_round || cutoff_height < end_height);
+            && (round < self.cool_down_end_round || cutoff_height < end_height)
+            && !self.crash_exemption.is_active(get_height);
         Some((link, is_in_cool_down))
     }
 }

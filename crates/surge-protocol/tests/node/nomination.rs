@@ -217,3 +217,72 @@ fn cool_down_survives_a_crash_that_stores_the_nomination_but_not_the_signing_rec
         );
     }
 }
+
+#[test]
+fn pool_that_missed_a_certificate_in_a_crash_nominates_again_after_a_partition() {
+    let (mut harness, blocks, link) = vote_for_first_nominee();
+    // It crashes before the certificate arrives, and restarts on the other side of the partition.
+    let genesis = harness.network.genesis_block.clone();
+    harness.restart_node(true, ChainPoint::from(&*genesis));
+    let fork = harness.create_fork(&genesis, 23);
+    harness.announce_tip(&fork[22]);
+    assert_eq!(harness.get_tip().hash, fork[22].hash);
+
+    harness.send_message(create_status(Some(certify_link(
+        &harness.network,
+        link,
+        0..4,
+    ))));
+    let extension = harness.create_fork(&blocks[21], 30);
+    harness.announce_tip(&extension[29]);
+    assert_eq!(harness.get_tip().hash, extension[29].hash);
+    assert!(
+        (0..12).any(|_| certify_last_vote(&mut harness).nominee.is_some()),
+        "the pool nominates no block"
+    );
+}
+
+#[test]
+fn crash_exemption_survives_a_second_restart_and_covers_one_reversal() {
+    let (mut harness, _, mut link) = vote_for_first_nominee();
+    for is_exempt in [true, false] {
+        let tip = harness.get_tip();
+        let justified = harness.view.get_block(link.target.height).unwrap().clone();
+        harness.restart_node(true, ChainPoint::from(&*tip));
+        let fork = harness.create_fork(&justified, tip.height + 1);
+        let fork_tip = fork.last().unwrap();
+        harness.announce_tip(fork_tip);
+        harness.restart_node(true, ChainPoint::from(&**fork_tip));
+        harness.run_rounds(3);
+        assert_eq!(harness.get_tip().hash, fork_tip.hash);
+
+        let certificate = certify_link(&harness.network, link, 0..4);
+        harness.send_message(create_status(Some(certificate)));
+        let extension = harness.create_fork(&tip, 5);
+        harness.announce_tip(&extension[4]);
+        for _ in 0..2 {
+            link = certify_last_vote(&mut harness);
+        }
+        assert_eq!(link.nominee.is_some(), is_exempt);
+    }
+}
+
+#[test]
+fn crash_exempts_no_reversal_that_shortens_the_chain_by_more_than_the_limit() {
+    for lead in [MAX_EXEMPT_HEIGHT_LOSS, MAX_EXEMPT_HEIGHT_LOSS + 1] {
+        let (mut harness, blocks, link) = vote_for_first_nominee();
+        harness.restart_node(true, ChainPoint::from(&*blocks[20]));
+        let fork = harness.create_fork(&harness.network.genesis_block.clone(), 21 + lead);
+        harness.announce_tip(fork.last().unwrap());
+        assert_eq!(harness.get_tip().height, 21 + lead);
+        let certificate = certify_link(&harness.network, link, 0..4);
+        harness.send_message(create_status(Some(certificate)));
+        // Later blocks do not make up for the loss.
+        let extension = harness.create_fork(&blocks[20], 5);
+        harness.announce_tip(&extension[4]);
+        assert_eq!(
+            certify_last_vote(&mut harness).nominee.is_some(),
+            lead == MAX_EXEMPT_HEIGHT_LOSS
+        );
+    }
+}
