@@ -17,7 +17,7 @@ use crate::{
 
 /// Returns a reset node whose disk has 5 blocks and the finality proofs of heights 3 and 13, and
 /// the lost blocks with their proof.
-fn reset_node() -> (Harness, Vec<Arc<AppliedBlock>>, CheckpointCertificate) {
+pub fn reset_node() -> (Harness, Vec<Arc<AppliedBlock>>, CheckpointCertificate) {
     let (mut harness, blocks) = create_confirmed_chain();
     let stored_headers = harness.disk.headers.clone();
     let lost = harness.create_fork(&blocks[4], 10);

@@ -4,8 +4,10 @@ use surge_consensus::{ChainRule, testing::BlockContent};
 use surge_protocol::{ChainPoint, finality::SigningRecord};
 
 use crate::{
-    confirmation::create_proof,
+    confirmation::{certify_link, create_proof},
     harness::{Harness, create_status},
+    history_reset::reset_node,
+    nomination::{certify_last_vote, vote_for_first_nominee},
     sync_status::create_confirmed_chain,
 };
 
@@ -27,6 +29,60 @@ fn pool_without_disk_and_signing_record_casts_no_conflicting_vote_after_a_clock_
         (harness.voted_links.iter())
             .all(|link| link.target.round != first_link.target.round || *link == first_link),
         "the pool signed two links in one round"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the pool nominates no block")]
+fn pool_that_a_partition_cut_off_from_a_certificate_nominates_again() {
+    let (mut harness, _, link) = vote_for_first_nominee();
+    let fork = harness.create_fork(&harness.network.genesis_block.clone(), 23);
+    harness.announce_tip(&fork[22]);
+    let certificate = certify_link(&harness.network, link, 0..4);
+    harness.send_message(create_status(Some(certificate)));
+    assert!(
+        (0..12).any(|_| certify_last_vote(&mut harness).nominee.is_some()),
+        "the pool nominates no block"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the node waits for an EB of the lost history")]
+fn reset_node_resumes_beside_a_peer_that_has_only_the_bodies_of_the_lost_history() {
+    let (mut harness, ..) = reset_node();
+    harness.run_rounds(1);
+    let (base, data) = (harness.get_tip(), harness.create_endorser_block(0..10));
+    let prefix = harness.network.commit_endorser_block(&base, &data, &[]);
+    let lost = harness.create_fork(&prefix[1], 10);
+    let round = harness.network.config.get_round(harness.now);
+    harness.signing_record.reset_history(Some(round));
+    harness.serve_blocks(&prefix);
+    harness.restart_node(true, ChainPoint::from(&*lost[9]));
+    let fork = harness.create_fork(&base, 5);
+    harness.announce_tip(&fork[4]);
+    harness.run_rounds(12);
+    assert!(
+        harness.get_tip().hash == fork[4].hash,
+        "the node waits for an EB of the lost history"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the node waits for the lost block")]
+fn new_node_joins_a_reset_chain_although_a_peer_sends_a_lost_certificate() {
+    let (mut harness, _, lost_proof) = reset_node();
+    harness.run_rounds(1);
+    let fork = harness.create_fork(&harness.get_tip(), 3);
+    harness.signing_record = SigningRecord::default();
+    harness.restart_node(false, ChainPoint::from(&*fork[2]));
+    harness.send_message(create_status(Some(lost_proof)));
+    for _ in 0..12 {
+        harness.run_rounds(1);
+        harness.finalize_block(&fork[0]);
+    }
+    assert!(
+        harness.readiness.is_ready(),
+        "the node waits for the lost block"
     );
 }
 
