@@ -61,6 +61,20 @@ struct Comparison {
     unknown_stake: Coin,
     /// Whether a peer that was drawn by stake agrees, or cannot report.
     has_sampled_support: bool,
+    /// Whether a peer that was drawn by stake agrees.
+    has_sampled_agreement: bool,
+}
+
+/// A selected chain whose tip is much older than the protocol's time.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StalledChain {
+    pub tip_time: Timestamp,
+    pub total_stake: Coin,
+}
+
+impl StalledChain {
+    /// The least age of the tip, in mean block intervals.
+    pub const MIN_INTERVAL_COUNT: u64 = 24;
 }
 
 /// Every offset is relative to monotonic time.
@@ -154,8 +168,10 @@ impl Clock {
         &mut self,
         effects: &mut Effects,
         own_stake: Option<Coin>,
+        stalled_chain: Option<StalledChain>,
         get_weight: impl Fn(PeerId) -> PeerWeight,
     ) {
+        let is_behind_relays = own_stake.is_none();
         let max_stake = own_stake.map_or(1, |_| Coin::MAX);
         let own_stake = own_stake.unwrap_or(0);
         let get_weight = |peer| {
@@ -188,6 +204,18 @@ impl Clock {
                 .disagreeing_stake
                 .saturating_sub(comparison.unknown_stake)
                 > comparison.agreeing_stake.saturating_add(own_stake);
+        // A signature for a distant future stops the pool until then, so a tie suffices to prevent
+        // one. Reports alone cannot cause that, because any recent block refutes them.
+        self.is_outvoted |= stalled_chain.is_some_and(|chain| {
+            comparison.disagreeing_stake >= comparison.agreeing_stake
+                && comparison.agreeing_stake.saturating_add(own_stake) < chain.total_stake / 2
+                && self
+                    .iter_peers_near(chain.tip_time)
+                    .map(get_weight)
+                    .any(|weight| {
+                        is_behind_relays || weight.is_sampled && !comparison.has_sampled_support
+                    })
+        });
         let Some(stepped_at) = self.stepped_at else {
             return;
         };
@@ -198,7 +226,8 @@ impl Clock {
         let is_confirmed = comparison
             .agreeing_stake
             .saturating_sub(comparison.unknown_stake)
-            > comparison.disagreeing_stake;
+            > comparison.disagreeing_stake
+            && (comparison.has_sampled_agreement || comparison.agreeing_stake >= own_stake);
         let is_return = self
             .original_offset_us
             .is_some_and(|offset_us| (self.wall_offset_us - offset_us).abs() <= MAX_OFFSET_US);
@@ -235,6 +264,16 @@ impl Clock {
         let lead_us = (self.leading_offset_us)
             .and_then(|offset_us| u64::try_from(self.offset_us - offset_us).ok());
         Duration::from_micros(lead_us.unwrap_or(0))
+    }
+
+    /// Iterates over the peers whose time is after `tip_time`, and closer to it than to the wall clock.
+    fn iter_peers_near(&self, tip_time: Timestamp) -> impl Iterator<Item = PeerId> {
+        let tip_offset_us = subtract_times(tip_time, self.monotonic_time);
+        let offsets_us = tip_offset_us - MAX_OFFSET_US..tip_offset_us.midpoint(self.wall_offset_us);
+        self.peers.iter().filter_map(move |(&peer, clock)| {
+            let offset_us = clock.offset_range_us.as_ref()?.end();
+            offsets_us.contains(offset_us).then_some(peer)
+        })
     }
 
     fn find_leading_offset_us(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> Option<i128> {
@@ -288,7 +327,8 @@ impl Clock {
             };
             let is_agreeing = (range.start() - MAX_OFFSET_US..=range.end() + MAX_OFFSET_US)
                 .contains(&self.wall_offset_us);
-            comparison.has_sampled_support |= is_agreeing && weight.is_sampled;
+            comparison.has_sampled_agreement |= is_agreeing && weight.is_sampled;
+            comparison.has_sampled_support |= comparison.has_sampled_agreement;
             let stake = if is_agreeing {
                 &mut comparison.agreeing_stake
             } else {

@@ -13,6 +13,8 @@ struct Fixture {
     effects: Effects,
     true_time: Timestamp,
     start_offset_ms: i64,
+    /// The true age of the chain's tip.
+    tip_age_ms: i64,
     /// The weight and the clock offset in milliseconds of each peer.
     peers: Vec<(PeerWeight, i64)>,
     is_restart_requested: bool,
@@ -41,6 +43,7 @@ impl Fixture {
             effects,
             true_time,
             start_offset_ms,
+            tip_age_ms: 0,
             peers: peers.collect(),
             is_restart_requested: false,
         }
@@ -69,8 +72,13 @@ impl Fixture {
                     self.is_restart_requested |= matches!(output, Output::Restart);
                 }
             }
+            let chain = StalledChain {
+                tip_time: shift_time(self.true_time, -self.tip_age_ms),
+                total_stake: 100,
+            };
+            let stalled_chain = (now > chain.tip_time + Duration::from_secs(60)).then_some(chain);
             self.clock
-                .handle_tick(&mut self.effects, self.own_stake, |peer| {
+                .handle_tick(&mut self.effects, self.own_stake, stalled_chain, |peer| {
                     self.peers[peer.0 as usize].0
                 });
         }
@@ -226,40 +234,51 @@ fn a_relay_of_several_pools_has_one_vote() {
     assert_eq!(fixture.clock.find_problem(), None);
 }
 
-/// Expected failures: each test asserts the correct behaviour for a known issue of the README.
-mod known_issues {
-    use super::*;
+#[test]
+fn peer_with_little_stake_does_not_confirm_a_wrong_step() {
+    let mut fixture = Fixture::new(0, &[(1, false, HOUR_MS)]);
+    assert_eq!(
+        fixture.run_for(10, HOUR_MS),
+        0,
+        "an unsampled peer with 1% of the stake confirmed the step"
+    );
+}
 
-    #[test]
-    #[should_panic(expected = "an unsampled peer with 1% of the stake confirmed the step")]
-    fn peer_with_little_stake_does_not_confirm_a_wrong_step() {
-        let mut fixture = Fixture::new(0, &[(1, false, HOUR_MS)]);
-        assert_eq!(
-            fixture.run_for(10, HOUR_MS),
-            0,
-            "an unsampled peer with 1% of the stake confirmed the step"
-        );
+#[test]
+fn minority_pool_with_more_stake_than_all_its_peers_yields_to_the_sampled_ones() {
+    for (is_sampled, expected) in [(true, Some(Problem::ClockDisagreement)), (false, None)] {
+        let mut fixture = Fixture::new(HOUR_MS, &[(2, is_sampled, 0), (2, false, 0)]);
+        fixture.run_for(1, HOUR_MS);
+        assert_eq!(fixture.clock.find_problem(), expected);
     }
+}
 
-    #[test]
-    #[should_panic(expected = "right: Some(ClockDisagreement)")]
-    fn minority_pool_with_more_stake_than_all_its_peers_yields_to_the_sampled_ones() {
-        for (is_sampled, expected) in [(true, Some(Problem::ClockDisagreement)), (false, None)] {
-            let mut fixture = Fixture::new(HOUR_MS, &[(2, is_sampled, 0), (2, false, 0)]);
-            fixture.run_for(1, HOUR_MS);
-            assert_eq!(fixture.clock.find_problem(), expected);
-        }
-    }
+#[test]
+fn producer_that_shares_a_wrong_clock_with_one_of_two_relays_does_not_sign() {
+    let mut fixture = Fixture::new(24 * HOUR_MS, &[(15, false, 24 * HOUR_MS), (15, false, 0)]);
+    fixture.own_stake = None;
+    fixture.run_for(20, 24 * HOUR_MS);
+    assert!(
+        fixture.clock.find_problem().is_some(),
+        "the producer signs with a wrong clock"
+    );
+}
 
-    #[test]
-    #[should_panic(expected = "the producer signs with a wrong clock")]
-    fn producer_that_shares_a_wrong_clock_with_one_of_two_relays_does_not_sign() {
-        let mut fixture = Fixture::new(24 * HOUR_MS, &[(15, false, 24 * HOUR_MS), (15, false, 0)]);
-        fixture.own_stake = None;
-        fixture.run_for(20, 24 * HOUR_MS);
-        assert!(
-            fixture.clock.find_problem().is_some(),
-            "the producer signs with a wrong clock"
-        );
+#[test]
+fn late_clock_of_one_of_two_relays_needs_a_chain_that_ends_at_its_time() {
+    for (tip_age_ms, relay_offset_ms) in [(0, -HOUR_MS), (HOUR_MS, -5_000), (HOUR_MS, -2 * HOUR_MS)]
+    {
+        let mut fixture = Fixture::new(0, &[(15, false, relay_offset_ms), (15, false, 0)]);
+        (fixture.own_stake, fixture.tip_age_ms) = (None, tip_age_ms);
+        fixture.run_for(20, 0);
+        assert_eq!(fixture.clock.find_problem(), None);
     }
+}
+
+#[test]
+fn half_of_the_stake_resumes_a_stalled_chain_whatever_a_sampled_peer_reports() {
+    let mut fixture = Fixture::new(0, &[(40, true, -HOUR_MS), (20, false, 0)]);
+    fixture.tip_age_ms = HOUR_MS;
+    fixture.run_for(20, 0);
+    assert_eq!(fixture.clock.find_problem(), None);
 }

@@ -13,7 +13,7 @@ use crate::{
     Notification, Output, PeerId, Problem, ProtocolLimits, RecoveredState, SUSPENSION_THRESHOLD,
     StateMachine, SubmissionId, SubmitError,
     chain::{Chain, ChainMessage, RequiredBlock},
-    clock::Clock,
+    clock::{Clock, StalledChain},
     diffusion::{Demand, Diffusion},
     endorsement::{Endorsement, EndorsementMessage},
     finality::{Finality, SigningRecord},
@@ -183,8 +183,18 @@ impl Node {
         let own_pool = (self.pool_keys.as_ref()).and_then(|keys| stake.get_pool(&keys.pool_id));
         let own_stake = (self.settings.relay_addresses.is_empty())
             .then(|| own_pool.map_or(0, |pool| pool.stake));
+        let tip_slot = (self.chain.get_adopted_header()).map_or(0, |header| header.slot);
+        let stall_slot =
+            tip_slot + StalledChain::MIN_INTERVAL_COUNT * self.config.consensus.slots_per_block;
+        let stalled_chain =
+            (self.config.get_slot(effects.now) > stall_slot).then(|| StalledChain {
+                tip_time: self.config.get_slot_start(tip_slot),
+                total_stake: stake.total_stake(),
+            });
         self.clock
-            .handle_tick(effects, own_stake, |peer| self.peers.get_weight(peer));
+            .handle_tick(effects, own_stake, stalled_chain, |peer| {
+                self.peers.get_weight(peer)
+            });
         self.peers.handle_tick(effects);
         self.chain.handle_tick(effects);
         self.update_sync();
