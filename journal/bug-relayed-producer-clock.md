@@ -13,10 +13,17 @@ could. Any pool with more stake than all its peers together had the same gap.
 A first version weighed relays by stake, and also let the sampled peers overrule any pool with under half of all stake. A second tester, a model, stopped two
 producers with one shared relay, and a correct pool of 45% with one of 30%. The second rule weakened Praos, and was undone.
 
-**Still open.** A pool with more stake than all its peers, and a producer that shares its wrong clock with half of its relays, sign for that time.
+**Ties.** A pool with more stake than all its peers, and a producer that shared its wrong clock with half of its relays, still signed for that time. Reports alone cannot tell those from the two
+cases that the second tester broke. The chain can: to a clock that is far ahead, the newest block seems old, and correct peers have that block's time. If it seems 24 block intervals old, and a relay or a sampled peer
+has about its time, the pool's own stake does not count and a tie stops it. Any recent block ends that, and half of all stake never yields so. A step also needs a sampled peer, or
+as much agreeing stake as the pool's own, to take effect within a minute.
+
+**Limits.** A pool still signs with a wrong clock that half of all stake shares, that no sampled peer contradicts, or that in a tie is under 24 block intervals (a minute) ahead. After an outage of the whole network, a
+peer that reports the time of the last block can stop a pool in such a tie, until any other pool forges.
 
 **Cost.** A producer with a correct clock signs nothing while most of its relays have a wrong one. A pool that did sign for a future slot, because no
 peer could correct it, must still wait for that slot.
 
 **Tests.** `producer_stops_signing_while_its_clock_disagrees_with_its_relay`, `a_relay_of_several_pools_has_one_vote` and
-`one_sampled_peer_does_not_outvote_a_majority` in `surge-protocol`.
+`one_sampled_peer_does_not_outvote_a_majority` in `surge-protocol`. `minority_pool_with_more_stake_than_all_its_peers_yields_to_the_sampled_ones`,
+`producer_that_shares_a_wrong_clock_with_one_of_two_relays_does_not_sign` and `peer_with_little_stake_does_not_confirm_a_wrong_step` failed before the rule for ties.

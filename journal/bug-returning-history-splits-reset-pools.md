@@ -21,3 +21,10 @@ history that is two epochs ahead returns in the one round of the first nominatio
 
 **Tests.** `reset_pool_leaves_a_new_nominee_only_once_no_quorum_can_have_justified_it`, `shorter_history_returns_after_the_first_new_certificate` and
 `nomination_of_the_returning_history_starts_no_cool_down`. All failed before.
+
+**Two stalls remain**, each with an expected failure. The runbook says how to avoid both.
+
+- A peer with the lost bodies but not their EBs stalls reset nodes, because fork choice assumes that certified data exists. Leaving such a chain needs a timeout, after which a merely slow peer would cost the confirmed history. No fix was built
+  (`reset_node_resumes_beside_a_peer_that_has_only_the_bodies_of_the_lost_history`).
+- A lost certificate stalls a new node without `trusted_checkpoint`. A quorum has finalized both histories, and a rule that lets a later certificate override a finalized block would apply without any reset too
+  (`new_node_joins_a_reset_chain_although_a_peer_sends_a_lost_certificate`).
