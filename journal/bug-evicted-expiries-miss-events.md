@@ -6,7 +6,7 @@
 
 **Cause.** Only the id of an evicted expiry stayed in memory, so no rule saw it until its turn to be read came. Revival sorted by fee alone, and so tried a replacement before its parent. The refusals began at 28 MB of expiries, and eviction only at 32 MB.
 
-**Fix.** `evicted_index.rs` keeps the dependencies, fee and TTL of each evicted expiry, also after its bytes are deleted. A block, a rollback or an ancestor that concerns one marks it as due, and due ones are read at every tick. The index never decides a root by itself, because a block that a snapshot skipped may have it. It does make the descendants of a final expiry final. `revival.rs` tries an expiry after its expired parents and its rivals with a higher fee, and a contested one waits until nothing is due. A read starts only after the earlier statuses are written. Short TTLs and replacements are refused only when nothing can be evicted.
+**Fix.** `evicted_index.rs` keeps the dependencies, fee and TTL of each evicted expiry, also after its bytes are deleted. A block, a rollback or an ancestor that concerns one marks it as due, and due ones are read at every tick. The index never decides a root by itself, because a block that a snapshot skipped may have it. It does make the descendants of a final expiry final. `revival.rs` tries an expiry after its expired parents and its rivals with a higher fee, and a contested one waits until nothing is due. That search first had no bound, so one invalid rival with a long expired ancestry could make every revival revalidate it. It now ends after 32 expiries, and uncontested ones are tried first. A read starts only after the earlier statuses are written. Short TTLs and replacements are refused only when nothing can be evicted.
 
 **Cost.** Up to 125 MB of memory in a flood, by the index's own estimate. A flood delays the revival of contested payments.
 

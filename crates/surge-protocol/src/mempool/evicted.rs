@@ -7,7 +7,6 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use foldhash::HashSet;
 use surge_consensus::Timestamp;
 use surge_ledger::TransactionId;
 
@@ -133,10 +132,9 @@ impl Mempool {
     pub(super) fn mark_evicted_descendants(&mut self, parent: TransactionId) {
         let index = &mut self.expiries.evicted.index;
         let mut stack = Vec::from_iter(index.iter_children(parent));
-        let mut visited_ids = HashSet::default();
         while let Some(id) = stack.pop() {
-            if !index.due_ids().contains(&id) && visited_ids.insert(id) {
-                index.mark_due(id);
+            // Those in memory are marked too, so that the next calls do not traverse them again.
+            if index.mark_due(id) {
                 stack.extend(index.iter_children(id).chain(self.local.iter_children(id)));
             }
         }

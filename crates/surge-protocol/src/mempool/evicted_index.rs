@@ -202,11 +202,9 @@ impl EvictedIndex {
         self.iter_range(start, output).next()
     }
 
-    /// Has no effect unless `id` is evicted.
-    pub fn mark_due(&mut self, id: TransactionId) {
-        if self.sequences.contains_key(&id) {
-            self.due_ids.insert(id);
-        }
+    /// Returns false if `id` already was due.
+    pub fn mark_due(&mut self, id: TransactionId) -> bool {
+        self.due_ids.insert(id)
     }
 
     pub fn mark_all_due(&mut self) {

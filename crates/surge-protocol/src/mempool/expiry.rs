@@ -260,7 +260,7 @@ impl Mempool {
             for child in Vec::from_iter(index.iter_children(id)) {
                 match self.answers.unwritten.len() < MAX_UNWRITTEN_COUNT {
                     true => queue.push_back(child),
-                    false => index.mark_due(child),
+                    false => _ = index.mark_due(child),
                 }
             }
         }

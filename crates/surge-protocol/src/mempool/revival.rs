@@ -3,11 +3,17 @@
 //! An expiry is tried after its expired parents and after its expired rivals with a higher fee,
 //! whether those are in memory or evicted.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashSet;
 use surge_ledger::TransactionId;
 
 use super::Mempool;
 use crate::Effects;
+
+/// Most expiries that are tried for one valid expiry. The others are either invalid, or valid and so
+/// tried in their own turn. Without this bound, each revival could revalidate all expiries.
+const MAX_PREDECESSOR_COUNT: usize = 32;
 
 impl Mempool {
     /// Returns whether the replacement of an expired transaction may be only on disk, or lack a verdict.
@@ -20,43 +26,60 @@ impl Mempool {
         if self.may_lack_replacement() {
             return;
         }
+        let mut resumed_ids = Default::default();
         if !self.expiries.evicted.has_due_expiry() {
-            let postponed_ids = Vec::from_iter(self.expiries.postponed_ids.drain(..));
-            self.revive_in_order(effects, postponed_ids, &mut HashSet::default(), false);
+            std::mem::swap(&mut resumed_ids, &mut self.expiries.postponed_ids);
+            self.expiries
+                .revivable_ids
+                .extend(resumed_ids.iter().copied());
         }
-        let mut visited_ids = HashSet::default();
-        while !self.expiries.revivable_ids.is_empty() && !self.may_lack_replacement() {
-            let expiries = &mut self.expiries;
-            let ids = std::mem::take(&mut expiries.revivable_ids).into_iter();
-            let ids = Vec::from_iter(ids.filter(|id| !expiries.postponed_ids.contains(id)));
-            self.revive_in_order(effects, ids, &mut visited_ids, true);
+        let (mut candidates, mut visited_ids) = (BTreeSet::new(), HashSet::default());
+        while !self.may_lack_replacement() {
+            for id in std::mem::take(&mut self.expiries.revivable_ids) {
+                if let Some(entry) = self.local.get_entry(&id)
+                    && !self.expiries.postponed_ids.contains(&id)
+                {
+                    // One without a rival comes first, because it may be an ancestor of a replacement.
+                    let (_, rival_ids) = self.list_predecessors(id);
+                    candidates.insert((rival_ids.is_empty(), entry.transaction.fee(), id));
+                }
+            }
+            let Some((.., id)) = candidates.pop_last() else {
+                break;
+            };
+            self.revive_in_order(effects, id, &mut visited_ids, !resumed_ids.contains(&id));
         }
+        (self.expiries.revivable_ids).extend(candidates.into_iter().map(|(.., id)| id));
     }
 
-    /// Tries each of `ids` after its predecessors. With `reads_evicted`, the evicted ones become due.
+    /// Tries `root` after its predecessors. With `reads_evicted`, the evicted ones become due.
     fn revive_in_order(
         &mut self,
         effects: &Effects,
-        ids: Vec<TransactionId>,
+        root: TransactionId,
         visited_ids: &mut HashSet<TransactionId>,
         reads_evicted: bool,
     ) {
+        let max_visited_count = visited_ids.len() + MAX_PREDECESSOR_COUNT;
         // The flag is set once the predecessors of that id have been tried.
-        let mut stack = Vec::from_iter(ids.iter().rev().map(|id| (*id, visited_ids.contains(id))));
+        let mut stack = vec![(root, visited_ids.contains(&root))];
         while let Some((id, is_expanded)) = stack.pop() {
             if is_expanded {
                 self.revive_expiry(effects, id, reads_evicted);
-            } else if visited_ids.insert(id) {
-                stack.push((id, true));
+            } else if visited_ids.len() < max_visited_count && !visited_ids.contains(&id) {
                 let (parent_ids, rival_ids) = self.list_predecessors(id);
-                stack.extend(rival_ids.iter().chain(&parent_ids).map(|id| (*id, false)));
+                if !parent_ids.is_empty() {
+                    visited_ids.insert(id);
+                    stack.push((id, true));
+                    stack.extend(parent_ids.iter().chain(&rival_ids).map(|id| (*id, false)));
+                }
             }
         }
     }
 
     fn revive_expiry(&mut self, effects: &Effects, id: TransactionId, reads_evicted: bool) {
         match self.local.get_stage(&id) {
-            None if reads_evicted => self.expiries.evicted.index.mark_due(id),
+            None if reads_evicted => _ = self.expiries.evicted.index.mark_due(id),
             Some(stage) if stage.is_expired() => {
                 let (_, rival_ids) = self.list_predecessors(id);
                 if !rival_ids.is_empty() && self.expiries.evicted.has_due_expiry() {

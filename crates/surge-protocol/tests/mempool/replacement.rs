@@ -129,3 +129,34 @@ fn a_replacement_with_an_expired_parent_is_revived_before_the_payment_that_it_re
     );
     assert_eq!(node.get_expiry(&replacement), None);
 }
+
+#[test]
+fn the_last_of_many_replacements_is_revived_with_its_chain_of_ancestors() {
+    let network = create_network();
+    let (reference, output) = &network.funds[0];
+    let mut chain = vec![network.create_payment(1)];
+    for index in 0..100 {
+        chain.push(network.sign_transaction(begin_child(&[&chain[index]])));
+    }
+    let bids = Vec::from_iter(
+        (0..40).map(|index| create_bid(&network, 0, (100.0 * 1.12_f64.powi(index)) as u64)),
+    );
+    let [replacement, rival] =
+        [begin_child(&[&chain[100]]), network.begin_payment(1)].map(|builder| {
+            let builder = builder.add_input(*reference, output);
+            network.sign_transaction(builder.set_fee_percent(12_000))
+        });
+    for max_tracked_bytes in [40_000, 60_000, 80_000, 1_000_000] {
+        let mut node = TestNode::new(&network);
+        for transaction in bids.iter().chain(&chain).chain([&replacement]) {
+            node.submit_transaction(transaction).unwrap();
+        }
+        node.add_body(&[&rival]);
+        node.effects.limits.mempool.max_tracked_bytes = max_tracked_bytes;
+        node.advance_seconds(1);
+        node.roll_back_chain();
+        node.advance_seconds(2);
+        assert_eq!(node.get_expiry(&replacement), None, "{max_tracked_bytes}");
+        assert!(bids.iter().all(|bid| node.get_expiry(bid).is_some()));
+    }
+}
