@@ -210,8 +210,8 @@ pub struct ConfirmedBlock {
     /// Includes the transactions of `endorser_blocks`. All counts are 0 in a [`HistoryGap`].
     #[n(4)]
     pub transaction_count: u64,
-    /// If the body is void, the EBs that a node needs to find that out. The block then has no EB
-    /// and no transaction.
+    /// If the body is void, the EBs after `endorser_blocks` that a node needs to find that out. The
+    /// block applies neither those nor its own transactions.
     #[n(5)]
     pub void_ebs: Option<Vec<EbHash>>,
 }
@@ -225,6 +225,8 @@ impl ConfirmedBlock {
         BlockOutcome {
             state_hash: self.state_hash,
             is_void: self.is_void(),
+            applied_commit_count: Some(self.endorser_blocks.len())
+                .filter(|count| self.is_void() && *count > 0),
         }
     }
 

@@ -382,6 +382,7 @@ fn sync_messages_match_the_schema() {
     let outcomes = vec![BlockOutcome {
         state_hash: Hash32::default(),
         is_void: true,
+        applied_commit_count: None,
     }];
     check_variants(
         vec![

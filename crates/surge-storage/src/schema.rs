@@ -59,7 +59,10 @@ impl BlockRecord {
 
 impl From<&AppliedBlock> for BlockRecord {
     fn from(block: &AppliedBlock) -> Self {
-        let commits = block.endorser_blocks.iter().zip(block.body.commits());
+        let commits = block
+            .endorser_blocks
+            .iter()
+            .zip(block.get_signed_body().commits());
         let commits = commits.map(|(applied, commit)| CommitRecord {
             slot: applied.slot,
             snapshot_index: applied.snapshot_index,

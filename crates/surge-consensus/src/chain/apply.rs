@@ -81,7 +81,8 @@ pub fn apply_block(
 /// [`AdoptedBlock::check_commit_order`] fails.
 ///
 /// If execution is deferred, an error only ever blames `parent` or `inputs`: a body that breaks a
-/// rule is void, and the rest of the block takes effect.
+/// rule is void, and the rest of the block takes effect. From protocol version 4, that includes the
+/// commits that precede the failure.
 pub fn execute_block(
     config: &ChainConfig,
     parent: &AppliedBlock,
@@ -102,16 +103,23 @@ pub fn execute_block(
         body_diff: Arc::default(),
     };
     let body = block.body.clone();
-    let result = order_result.and_then(|()| empty.clone().execute_body(config, block, inputs));
-    let (effects, body, void_body) = match result {
-        Ok(effects) => (effects, body, None),
+    let mut effects = empty.clone();
+    let result = order_result.and_then(|()| effects.execute_body(config, block, inputs));
+    let (body, void_body) = match result {
+        Ok(()) => (body, None),
         Err(error) if is_deferred && error.get_mismatched_segment().is_none() => {
+            if block.context.parameters.protocol_version < ProtocolVersion::V4 {
+                effects = empty;
+            }
+            let applied_commit_count = effects.endorser_blocks.len();
+            let remaining_inputs = inputs.iter().skip(applied_commit_count);
             let void_body = VoidBody {
                 body,
-                manifests: inputs.iter().map(EbInput::manifest).cloned().collect(),
+                applied_commit_count,
+                manifests: remaining_inputs.map(EbInput::manifest).cloned().collect(),
                 reason: error.to_string(),
             };
-            (empty, BlockBody::default(), Some(void_body))
+            (BlockBody::default(), Some(void_body))
         }
         Err(error) => return Err(error),
     };
@@ -194,12 +202,13 @@ struct BodyEffects {
 }
 
 impl BodyEffects {
+    /// After an error, `self` has the effects of exactly the commits that precede the failure.
     fn execute_body(
-        mut self,
+        &mut self,
         config: &ChainConfig,
         block: &AdoptedBlock,
         inputs: &[EbInput],
-    ) -> Result<Self, BlockError> {
+    ) -> Result<(), BlockError> {
         let commits = block.body.commits().iter().zip(&*block.commits);
         for (index, ((commit, verified), input)) in commits.zip(inputs).enumerate() {
             self.execute_commit(config, commit, verified, input)
@@ -213,7 +222,7 @@ impl BodyEffects {
             block.header.slot,
             &block.body,
         )?;
-        Ok(self)
+        Ok(())
     }
 
     fn execute_commit(

@@ -103,7 +103,7 @@ pub struct AppliedBlock {
     pub praos: PraosState,
     /// `None` before the chain's first commit.
     pub last_committed_eb: Option<CommittedEb>,
-    /// One element per commit of the body.
+    /// One element per commit that took effect.
     pub endorser_blocks: Vec<AppliedEb>,
     /// The effect of the body's own transactions.
     pub body_diff: Arc<LedgerDiff>,

@@ -5,12 +5,14 @@ use surge_crypto::{Hash32, codec};
 
 use crate::{AppliedBlock, BlockBody, Header, Manifest};
 
-/// A body that failed deferred execution, and so has no effect.
+/// A body that failed deferred execution, and so applies none of its own transactions.
 #[derive(Clone, Debug)]
 pub struct VoidBody {
     /// The body that the header commits to.
     pub body: BlockBody,
-    /// One per commit of `body`. A node needs their data to find that the body is void, so stores
+    /// The number of commits that preceded the failure and took effect. Zero before protocol version 4.
+    pub applied_commit_count: usize,
+    /// One per remaining commit. A node needs their data to find that the body is void, so stores
     /// keep it. Empty if the first commit is out of order, and in a restored block.
     pub manifests: Vec<Manifest>,
     /// The failed rule. Empty in a restored block.
@@ -26,6 +28,9 @@ pub struct BlockOutcome {
     /// Whether its body is void.
     #[n(1)]
     pub is_void: bool,
+    /// [`VoidBody::applied_commit_count`], unless that is zero.
+    #[n(2)]
+    pub applied_commit_count: Option<usize>,
 }
 
 impl BlockOutcome {
@@ -36,7 +41,7 @@ impl BlockOutcome {
 }
 
 impl AppliedBlock {
-    /// Returns whether the block counts as empty because its body failed execution.
+    /// Returns whether the block's body failed execution.
     pub fn is_void(&self) -> bool {
         self.void_body.is_some()
     }
@@ -46,6 +51,9 @@ impl AppliedBlock {
         BlockOutcome {
             state_hash: self.state_hash,
             is_void: self.is_void(),
+            applied_commit_count: (self.void_body.as_ref())
+                .map(|void| void.applied_commit_count)
+                .filter(|count| *count > 0),
         }
     }
 
@@ -76,7 +84,10 @@ impl AppliedBlock {
         for (header, outcome) in blocks {
             if header.parent_state_hash.is_none() {
                 history_hash = Some(parent.extend_history(history_hash));
-            } else if outcome.is_void || header.parent_state_hash != Some(parent.state_hash) {
+            } else if outcome.is_void
+                || outcome.applied_commit_count.is_some()
+                || header.parent_state_hash != Some(parent.state_hash)
+            {
                 return false;
             }
             parent = outcome;

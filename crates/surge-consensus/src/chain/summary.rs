@@ -72,6 +72,9 @@ pub struct BlockSummary {
     /// The history hash, and whether `body` is void. Absent unless execution is deferred.
     #[n(9)]
     execution: Option<(Hash32, bool)>,
+    /// As in [`BlockOutcome`](crate::BlockOutcome).
+    #[n(10)]
+    applied_commit_count: Option<usize>,
 }
 
 impl BlockSummary {
@@ -179,6 +182,7 @@ impl AppliedBlock {
             state_hash: self.state_hash,
             body: self.get_signed_body().clone(),
             execution: self.get_execution_summary(),
+            applied_commit_count: self.get_outcome().applied_commit_count,
             ledger: self.ledger.get_summary(),
             last_committed_eb: self.last_committed_eb,
             nonces: self.praos.nonces,
@@ -223,6 +227,7 @@ impl AppliedBlock {
         let mut body = summary.body;
         let void_body = (is_void == Some(true)).then(|| VoidBody {
             body: mem::take(&mut body),
+            applied_commit_count: summary.applied_commit_count.unwrap_or(0),
             manifests: Vec::new(),
             reason: String::new(),
         });
@@ -269,6 +274,8 @@ impl AppliedBlock {
             snapshots,
         ));
         content.extend(self.get_execution_summary().iter().flat_map(codec::encode));
+        let applied_commit_count = self.get_outcome().applied_commit_count;
+        content.extend(applied_commit_count.iter().flat_map(codec::encode));
         Hash32::digest_parts("surge/state", &[&content])
     }
 

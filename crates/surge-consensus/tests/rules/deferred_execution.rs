@@ -13,8 +13,8 @@ fn add_double_spend(network: &TestNetwork, content: BlockContent) -> BlockConten
 }
 
 #[test]
-fn a_void_body_has_no_effect_and_leaves_its_endorser_block_committable() {
-    let network = create_network();
+fn a_void_body_has_no_effect_and_leaves_its_endorser_block_committable_under_version_3() {
+    let network = create_versioned_network(ChainRule::Pipelined, ProtocolVersion::V3);
     let announced = Announced::from_genesis(&network);
     let content = announced.create_content(&network);
     let void = network.extend_chain(
@@ -37,6 +37,58 @@ fn a_void_body_has_no_effect_and_leaves_its_endorser_block_committable() {
         [void, restored].map(|parent| network.extend_chain(&parent, content.clone()));
     assert_eq!(child.endorser_blocks.len(), 1);
     assert_eq!(child.state_hash, restored_child.state_hash);
+}
+
+#[test]
+fn certified_eb_applies_although_the_committing_body_is_void() {
+    let network = create_network();
+    let announced = Announced::from_genesis(&network);
+    let content = announced.create_content(&network);
+    let expected = network.extend_chain(&announced.block, content.clone());
+    let void = network.extend_chain(&announced.block, add_double_spend(&network, content));
+    assert!(void.is_void() && void.body.bytes().is_empty());
+    assert_eq!(void.last_committed_eb, expected.last_committed_eb);
+    assert_eq!(void.ledger.state_hash(), expected.ledger.state_hash());
+    assert!(void.iter_manifests().eq([&announced.data.manifest]));
+
+    let summary = codec::decode(&codec::encode(&void.get_summary())).unwrap();
+    let restored = AppliedBlock::restore(&network.config, summary, void.ledger.iter_outputs());
+    assert_eq!(restored.unwrap().get_outcome(), void.get_outcome());
+}
+
+#[test]
+fn commits_before_a_conflicting_one_apply() {
+    let network = create_network();
+    let content = BlockContent {
+        transactions: vec![network.sign_transaction(network.begin_payment(1))],
+        ..BlockContent::default()
+    };
+    let anchor = network.extend_chain(&network.genesis_block, content);
+    let (mut parent, mut manifests) = (None, Vec::new());
+    let commits = [0, 1, 2].map(|index| {
+        let data = network.create_endorser_block(anchor.slot, &[network.create_payment(index)]);
+        let announcement = Announcement {
+            anchor: anchor.hash,
+            index: index as u16 + 1,
+            parent,
+            proposal: network.create_proposal(&data),
+        };
+        parent = Some(announcement.id());
+        manifests.push(data.manifest.clone());
+        (network.create_commit(announcement), EbInput::Data(data))
+    });
+    let content = BlockContent {
+        commits: commits.to_vec(),
+        ..create_empty_content(anchor.slot + 80)
+    };
+    let void = network.extend_chain(&anchor, content);
+    assert!(void.is_void() && void.iter_manifests().eq(&manifests));
+    assert_eq!(
+        void.last_committed_eb.map(|eb| eb.id),
+        Some(commits[0].0.announcement.id())
+    );
+    let is_unspent = [0, 2].map(|index| void.ledger.get_output(&network.funds[index].0).is_some());
+    assert_eq!(is_unspent, [false, true]);
 }
 
 #[test]
@@ -157,6 +209,9 @@ fn a_state_authenticates_the_outcome_of_every_ancestor() {
         wrong_flag[index].1.is_void ^= true;
         wrong_hash[index].1.state_hash.0[0] ^= 1;
         assert!(!verify(&wrong_flag) && !verify(&wrong_hash));
+        let mut wrong_count = blocks.clone();
+        wrong_count[index].1.applied_commit_count = Some(1);
+        assert!(!verify(&wrong_count));
     }
 }
 

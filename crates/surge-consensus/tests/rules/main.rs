@@ -13,7 +13,6 @@ mod deferred_execution;
 mod endorser_blocks;
 mod formats;
 mod genesis;
-mod known_issues;
 mod parameter_updates;
 mod praos;
 mod retirement;

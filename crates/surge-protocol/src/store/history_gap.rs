@@ -116,7 +116,11 @@ impl SnapshotImport {
         let mut committed = self.base_committed_eb;
         self.blocks.iter().map(move |(block, outcome)| {
             let is_in_order = block.check_commit_order(committed).is_ok();
-            if let Some(last) = block.commits.last().filter(|_| !outcome.is_void) {
+            let applied_count = match outcome.is_void {
+                true => outcome.applied_commit_count.unwrap_or(0),
+                false => block.commits.len(),
+            };
+            if let Some(last) = block.commits.iter().take(applied_count).next_back() {
                 committed = Some(last.committed);
             }
             let commits = block.commits.iter().zip(block.body.commits());
@@ -134,11 +138,12 @@ impl SnapshotImport {
                 void_ebs: outcome.is_void.then(|| {
                     endorser_blocks
                         .clone()
+                        .skip(applied_count)
                         .filter(|_| is_in_order)
                         .map(|eb| eb.hash)
                         .collect()
                 }),
-                endorser_blocks: endorser_blocks.filter(|_| !outcome.is_void).collect(),
+                endorser_blocks: endorser_blocks.take(applied_count).collect(),
                 transaction_count: 0,
             };
             (block, entry)

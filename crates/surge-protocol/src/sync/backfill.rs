@@ -23,15 +23,17 @@ const WINDOW_BLOCK_COUNT: usize = 4;
 struct IncompleteBlock {
     header: Header,
     is_void: bool,
+    applied_commit_count: usize,
     /// False for a body that is void by the order of its commits. No node keeps its EBs.
     needs_ebs: bool,
 }
 
 impl IncompleteBlock {
     fn from_entry(block: ConfirmedBlock) -> Option<Self> {
-        let needs_ebs = !block.void_ebs.as_ref().is_some_and(Vec::is_empty);
+        let needs_ebs = !block.is_void() || block.iter_eb_hashes().next().is_some();
         Some(Self {
             is_void: block.is_void(),
+            applied_commit_count: block.endorser_blocks.len(),
             needs_ebs,
             header: block.header?,
         })
@@ -165,7 +167,8 @@ impl Backfill {
         {
             if self.gap.remove_first(data.height) {
                 if block.is_void {
-                    (data.body, data.endorser_blocks) = (BlockBody::default(), Vec::new());
+                    data.body = BlockBody::default();
+                    data.endorser_blocks.truncate(block.applied_commit_count);
                 }
                 effects.write(vec![Record::IndexSnapshotBlock(data)]);
             }

@@ -312,8 +312,8 @@ fn stalled_replay_falls_back_to_a_snapshot_below_the_threshold() {
 
 #[test]
 fn void_body_is_backfilled_without_its_transactions_and_cannot_be_denied() {
-    for is_denied in [false, true] {
-        let mut fixture = Fixture::new();
+    for (version, is_denied) in [(3, false), (3, true), (4, false), (4, true)] {
+        let mut fixture = Fixture::with_chain(ProtocolVersion(version), 1);
         let network = &fixture.harness.network;
         let transactions = vec![network.create_payment(30), fixture.payments[0].clone()];
         fixture.blocks[1] = network.extend_chain(
@@ -343,7 +343,19 @@ fn void_body_is_backfilled_without_its_transactions_and_cannot_be_denied() {
         assert_eq!(harness.disk.history_gap.contains(2), !is_denied);
         harness.edit_reply = Some;
         harness.run_for_ms(20_000);
-        assert!(harness.disk.has_complete_index().unwrap() && harness.disk.locations.is_empty());
+        assert!(harness.disk.has_complete_index().unwrap());
+        if !is_denied {
+            let entry = harness.disk.get_confirmed_block(2).unwrap().unwrap();
+            assert_eq!(entry.get_outcome(), fixture.blocks[1].get_outcome());
+        }
+        let endorsed = fixture
+            .payments
+            .iter()
+            .filter(|_| version == 4 && !is_denied);
+        assert_eq!(
+            std::collections::BTreeSet::from_iter(harness.disk.locations.keys().copied()),
+            endorsed.map(|payment| payment.id()).collect()
+        );
     }
 }
 

@@ -147,7 +147,7 @@ fn nonconforming_bundle_gets_no_vote_but_commits_under_version_2() {
 
 #[test]
 fn void_body_does_not_reserve_the_inputs_of_the_eb_that_it_lists() {
-    let mut harness = create_harness(ProtocolVersion::LATEST);
+    let mut harness = create_harness(ProtocolVersion::V3);
     let network = harness.network.clone();
     let data = harness.create_endorser_block(0..1);
     let anchor = announce_data(&mut harness, &data);

@@ -81,8 +81,9 @@ pub async fn check_live_chain(
         let download = download?;
         match async { complete_report(download?, &mut committees).await }.await {
             Ok((objects, mut report)) => {
-                // A node reports a void block as it reports an empty one.
-                report.is_void &= objects.body.size() > 0;
+                // A block without transactions of its own is void only if its body has more.
+                report.is_void &= !objects.body.transactions().is_empty()
+                    || objects.body.commits().len() > report.endorser_blocks.len();
                 replay.apply_block(&objects, &report);
             }
             Err(error) => {
@@ -165,6 +166,11 @@ async fn complete_report(
             voters: committees[&eb.snapshot_index].clone(),
         });
     }
+    let endorsed_count: u64 = block
+        .endorser_blocks
+        .iter()
+        .map(|eb| eb.transaction_count)
+        .sum();
     let report = BlockReport {
         point: BlockPoint {
             height: block.height,
@@ -172,7 +178,7 @@ async fn complete_report(
             hash: block.hash,
             state_hash: block.state_hash,
         },
-        is_void: block.transaction_count == 0 && endorser_blocks.is_empty(),
+        is_void: block.transaction_count == endorsed_count,
         endorser_blocks,
         transaction_ids: Some(transaction_ids),
     };

@@ -52,7 +52,7 @@ impl SimulatedChain {
             .iter()
             .map(|applied| applied.eb.manifest.clone());
         let (body, manifests) = match block.void_body.clone() {
-            Some(void) => (void.body, void.manifests),
+            Some(void) => (void.body, manifests.chain(void.manifests).collect()),
             None => (block.body.clone(), manifests.collect()),
         };
         let get_bundle = |hash| match self

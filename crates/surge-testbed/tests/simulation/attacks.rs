@@ -3,12 +3,14 @@
 use crate::run::{Run, describe_fault, describe_surge};
 
 #[test]
-fn void_bodies_leave_their_ebs_committable() {
+fn void_bodies_lose_none_of_their_ebs() {
     let run = Run::new(&(describe_surge(5, 90) + &describe_fault("void_bodies", 3..5, 0..90)));
     let blocks = run.simulation.chain.blocks.iter();
     let mut void_bodies = blocks.filter_map(|block| block.void_body.as_ref());
     assert!(void_bodies.any(|void| !void.body.commits().is_empty()));
     assert!(run.report.chain.void_block_count > 0);
+    let mut blocks = run.simulation.chain.blocks.iter();
+    assert!(blocks.any(|block| block.void_body.is_some() && !block.endorser_blocks.is_empty()));
     run.assert_all_landed();
 }
 

@@ -38,7 +38,7 @@ impl From<BlockRecord> for Block {
             height: record.height(),
             slot: record.slot(),
             hash: block.hash,
-            void: block.is_void(),
+            void: block.is_void() && block.endorser_blocks.is_empty(),
             parent_hash: block.header.as_ref().map(|header| header.parent_hash),
             state_hash: block.state_hash,
             issuer: block.header.as_ref().map(|header| header.issuer()),

@@ -169,6 +169,7 @@ impl Attempt {
             Some(BlockOutcome {
                 state_hash: child.parent_state_hash?,
                 is_void: false,
+                applied_commit_count: None,
             })
         });
         if let Some(outcomes) = stated.chain([Some(snapshot.get_outcome())]).collect() {

@@ -117,16 +117,26 @@ impl Replay {
     pub fn apply_block(&mut self, objects: &BlockObjects, report: &BlockReport) {
         self.check_header(objects, report.point);
         let height = self.points.len() as u32 + 1;
-        let (mut transactions, mut bundles) = self.list_transactions(height, objects);
         let mut commits = objects.body.commits();
+        let (mut transactions, mut bundles) =
+            self.list_transactions(height, objects, commits, objects.body.transactions());
         if report.is_void {
             let is_in_order = commits
                 .first()
                 .is_none_or(|commit| commit.announcement.parent == self.last_commit);
+            let applied_count = report.endorser_blocks.len().min(commits.len());
+            // From version 4, the first commit that the node omits must itself fail.
+            if (applied_count > 0
+                || self.config.initial_parameters.protocol_version >= ProtocolVersion::V4)
+                && let Some(attempted) = commits.get(..=applied_count)
+            {
+                (transactions, _) = self.list_transactions(height, objects, attempted, &[]);
+            }
             if is_in_order && self.ledger.can_apply(&transactions) {
                 self.unexplained_void_heights.push(height);
             }
-            (commits, transactions, bundles) = Default::default();
+            commits = &commits[..applied_count];
+            (transactions, bundles) = self.list_transactions(height, objects, commits, &[]);
         }
         for (index, commit) in commits.iter().enumerate() {
             self.check_commit(height, commit, report.endorser_blocks.get(index));
@@ -228,6 +238,8 @@ impl Replay {
         &mut self,
         height: u32,
         objects: &'a BlockObjects,
+        commits: &[EbCommit],
+        own_transactions: &'a [Bytes],
     ) -> (Vec<(&'a Bytes, u64)>, Vec<CommittedBundle>) {
         let bundles: HashMap<_, _> = objects
             .bundles
@@ -254,7 +266,7 @@ impl Replay {
             }
             Some(())
         };
-        for commit in objects.body.commits() {
+        for commit in commits {
             let hash = commit.announcement.proposal.eb.hash;
             let anchor = self
                 .headers
@@ -279,9 +291,7 @@ impl Replay {
             }
         }
         transactions.extend(
-            objects
-                .body
-                .transactions()
+            own_transactions
                 .iter()
                 .map(|bytes| (bytes, objects.header.slot)),
         );

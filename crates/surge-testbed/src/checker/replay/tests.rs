@@ -8,7 +8,7 @@ use surge_consensus::{
     HeaderDraft, Manifest, ManifestEntry, VoteSubject, testing::TestNetwork,
 };
 use surge_crypto::Hash32;
-use surge_ledger::{Output, TransactionBuilder, Value, compute_transaction_id};
+use surge_ledger::{Output, ProtocolVersion, TransactionBuilder, Value, compute_transaction_id};
 use surge_node::api::types::BlockObjects;
 
 use super::{BlockReport, EbReport, Replay, Voters};
@@ -126,7 +126,13 @@ fn create_block(
 
 impl Fixture {
     fn new() -> Self {
-        let network = TestNetwork::new(ChainRule::Pipelined, &STAKES);
+        Self::with_version(ProtocolVersion::LATEST)
+    }
+
+    fn with_version(version: ProtocolVersion) -> Self {
+        let network = TestNetwork::with_genesis(ChainRule::Pipelined, &STAKES, |genesis| {
+            genesis.reset_to_version(version)
+        });
         let proposal = create_proposal(&create_bundle(&network, 0));
         let anchor = sign_header(&network, None, Some(proposal), &BlockBody::default());
         Self {
@@ -346,16 +352,36 @@ fn detects_commits_in_the_wrong_order() {
 }
 
 #[test]
-fn void_block_must_fail_the_replay_and_list_nothing() {
-    for (fund_index, unexplained_heights) in [(0, vec![]), (3, vec![2])] {
-        let replay = create_valid_fixture()
-            .add_spend(fund_index, |_| {})
+fn void_block_must_fail_the_replay_and_list_only_the_commits_before_the_failure() {
+    // The second commit or the body conflicts with the first commit if it spends fund 0.
+    for (version, [commit_fund, body_fund], listed_count, is_correct) in [
+        (3, [1, 0], 0, true),
+        (3, [1, 2], 0, false),
+        (4, [1, 0], 2, true),
+        (4, [1, 0], 1, false),
+        (4, [1, 0], 0, false),
+        (4, [0, 2], 1, true),
+        (4, [1, 2], 2, false),
+    ] {
+        let mut fixture = Fixture::with_version(ProtocolVersion(version));
+        fixture = fixture.add_commit(0, 0, 3).add_commit(1, commit_fund, 4);
+        let replay = fixture
+            .add_spend(body_fund, |_| {})
             .replay_chain(|_, report| {
-                (report.is_void, report.transaction_ids) = (true, Some(Vec::new()));
+                report.is_void = true;
+                report.endorser_blocks.truncate(listed_count);
+                report
+                    .transaction_ids
+                    .as_mut()
+                    .unwrap()
+                    .truncate(listed_count);
             });
-        assert_eq!(replay.unexplained_void_heights, unexplained_heights);
+        assert_eq!(replay.unexplained_void_heights.is_empty(), is_correct);
         let summary = replay.into_summary();
-        assert_eq!((summary.transaction_count, summary.violations), (0, vec![]));
+        assert_eq!(
+            (summary.transaction_count, summary.violations),
+            (listed_count as _, vec![])
+        );
     }
     create_valid_fixture()
         .add_spend(0, |_| {})
