@@ -124,3 +124,28 @@ fn a_new_pool_on_an_old_chain_has_a_kes_key_for_the_current_period() {
     workspace.run("pool create --dir cold --genesis genesis.json", 0);
     assert_eq!(get_start_period("cold"), 66);
 }
+
+#[test]
+fn config_renews_or_refuses_an_expired_kes_key_of_any_start_period() {
+    let wallet = StubWallet::new();
+    wallet.create_pool();
+    let workspace = &wallet.workspace;
+    let advance_days = |day_count: u64| {
+        let mut genesis = workspace.read_json("genesis.json");
+        genesis["start_time_s"] =
+            json!(genesis["start_time_s"].as_u64().unwrap() - day_count * 86_400);
+        workspace.write_file("genesis.json", &genesis.to_string());
+    };
+    advance_days(10);
+    workspace.run(&format!("pool rotate-kes {POOL}"), 0);
+    copy_pool_file(&wallet, "keys.json", "early");
+    copy_pool_file(&wallet, "keys.json", "late");
+    advance_days(90);
+    workspace.run("config --dir early --genesis genesis.json", 0);
+    advance_days(10);
+    let output = workspace.run("config --dir late --genesis genesis.json", 2);
+    assert!(output.contains("ends before period 70"), "{output}");
+    workspace.run(&format!("config {POOL}"), 0);
+    let keys = workspace.read_json("pool/keys.json");
+    assert_eq!(keys["pool"]["operational_certificate"]["start_period"], 73);
+}

@@ -5,6 +5,8 @@ use serde_json::{Value, json};
 use crate::stub_node::{Response, create_status};
 use crate::stub_wallet::{ADA, StubWallet};
 
+const EPOCH_LENGTH_SLOTS: u64 = 1_000;
+
 /// Starts a node at which the pool has a stake of 4, and another pool has the given stakes. The
 /// committee is that of an earlier epoch. Without `other_live_stake`, the pool has retired.
 fn start_node(
@@ -33,9 +35,16 @@ fn start_node(
     let seats = json!([{"pool_id": id, "stake": 4, "voting_key": voting_key}]);
     let genesis: surge_consensus::Genesis =
         serde_json::from_value(workspace.read_json("genesis.json")).unwrap();
-    let (mut status, mut parameters) = (create_status(json!([])), json!(genesis.parameters));
+    let (mut status, parameters) = (
+        create_status(json!([])),
+        json!(
+            genesis
+                .parameters
+                .clone()
+                .with_version(surge_ledger::ProtocolVersion::V1)
+        ),
+    );
     status["genesis_hash"] = json!(genesis.build_config().unwrap().genesis_hash);
-    parameters["protocol_version"] = json!(2);
     let pool = json!({
         "id": id, "live_stake": 4, "active_stake": 4, "reward_address": "", "pledge": 0, "cost": 0,
         "margin": 0, "delegator_count": 0, "operational_certificate_counter": 0, "block_count": 0,
@@ -45,6 +54,7 @@ fn start_node(
         Response::Json(match request.path.as_str() {
             "/v1/stake" => distribution.clone(),
             "/v1/committee" => json!({"snapshot_index": 0, "total_stake": 5, "seats": seats}),
+            "/api/v0/genesis" => json!({"epoch_length": EPOCH_LENGTH_SLOTS}),
             "/v1/status" => status.clone(),
             "/v1/parameters" => parameters.clone(),
             path if path.starts_with("/v1/pools/") => pool.clone(),
@@ -90,4 +100,28 @@ fn a_version_endorsement_that_the_cold_key_overrules_is_not_sent() {
     let output = wallet.run_command(&url, &format!("{command} --epoch 2"), 2);
     assert!(output.contains("overrules its node key"), "{output}");
     wallet.run_command(&url, &format!("{command} --epoch 3"), 0);
+}
+
+#[test]
+fn an_endorsement_expires_when_its_proposal_is_counted() {
+    let wallet = StubWallet::new();
+    wallet.create_pool();
+    let url = start_node(&wallet, 1, Some(1));
+    let arguments = "pool endorse --dir pool --epoch 3 --build endorse.json ledger.fee_per_byte=40";
+    wallet.run_command(&url, arguments, 0);
+    let effects = wallet
+        .workspace
+        .run("transaction sign --dir pool endorse.json", 0);
+    let expected = format!("Valid before slot: {}\n", 2 * EPOCH_LENGTH_SLOTS);
+    assert!(effects.contains(&expected), "{effects}");
+}
+
+#[test]
+fn a_proposal_that_restates_version_1_is_refused() {
+    let wallet = StubWallet::new();
+    wallet.create_pool();
+    let url = start_node(&wallet, 1, Some(1));
+    let arguments = "pool endorse --dir pool --epoch 2 ledger.fee_per_byte=40 protocol_version=1";
+    let output = wallet.run_command(&url, arguments, 2);
+    assert!(output.contains("omit protocol_version=1"), "{output}");
 }

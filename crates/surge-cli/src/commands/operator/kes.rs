@@ -79,25 +79,28 @@ pub fn get_current_period(genesis_file: &Path) -> Result<u64> {
 
 impl KesOptions {
     /// Replaces the key of a `pool create` without `--genesis`, if the chain has used up some of its
-    /// periods. Without the cold key, it fails if the chain has used up all of them.
+    /// periods, and any expired key. Without the cold key, it fails for an expired one.
     pub fn renew_initial_key(&self) -> Result<()> {
         let mut secrets = self.pool.read_secrets()?;
         let certificate = &secrets.keys.operational_certificate;
         let period = get_current_period(&self.genesis)?;
-        if (certificate.counter, certificate.start_period) != (0, 0) || period == 0 {
+        let end_period = certificate
+            .start_period
+            .saturating_add(kes::PERIOD_COUNT.into());
+        let starts_at_genesis = (certificate.counter, certificate.start_period) == (0, 0);
+        if period == 0 || (!starts_at_genesis && period < end_period) {
             return Ok(());
         }
         if self.pool.get_offline_key_file(KeyRole::Cold).exists() {
-            let key = self.issue_key(1)?;
+            let key = self.issue_key(certificate.counter + 1)?;
             secrets.update_keys(|keys| key.replace_key(keys))?;
             eprintln!("Renewed the KES key in {NODE_KEYS_FILE} from period {period}.");
             return Ok(());
         }
         let message = format!(
-            "the KES key in {NODE_KEYS_FILE} ends before period {}, and the current one is {period}; replace it with `surge pool rotate-kes --output` and `install-kes`",
-            kes::PERIOD_COUNT
+            "the KES key in {NODE_KEYS_FILE} ends before period {end_period}, and the current one is {period}; replace it with `surge pool rotate-kes --output` and `install-kes`"
         );
-        ensure!(period < kes::PERIOD_COUNT.into(), message);
+        ensure!(period < end_period, message);
         eprintln!("note: {message}");
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use surge_consensus::{NodeKeys, VersionEndorsement};
 use surge_crypto::{codec, ed25519};
 use surge_ledger::{
@@ -204,7 +204,7 @@ impl PoolCommand {
                 key_files,
                 wallet,
             } => {
-                endorse_jointly(version, epoch, &key_files, &wallet.open().await?).await?;
+                endorse_jointly(version, epoch, &key_files, &mut wallet.open().await?).await?;
             }
             Self::Endorse {
                 epoch,
@@ -328,8 +328,12 @@ async fn register_pool(terms: PoolTerms, signers: Signers) -> Result<()> {
 }
 
 async fn endorse_proposal(proposal: ParameterProposal, signers: Signers) -> Result<()> {
-    let (authority, secrets, wallet) = signers.open().await?;
-    check_proposal_epoch(proposal.epoch, &wallet)?;
+    let (authority, secrets, mut wallet) = signers.open().await?;
+    ensure!(
+        proposal.changes.get("protocol_version") != Some(&1),
+        "omit protocol_version=1: nodes of the first release ignore a proposal that names it, and would leave the chain"
+    );
+    set_endorsement_deadline(proposal.epoch, &mut wallet).await?;
     wallet.parameters.apply_changes(&proposal.changes)?;
     let action = StakeAction::UpdatePool {
         pool_id: secrets.keys.pool_id,
@@ -342,14 +346,14 @@ async fn endorse_jointly(
     version: u16,
     epoch: Epoch,
     key_files: &[PathBuf],
-    wallet: &Wallet,
+    wallet: &mut Wallet,
 ) -> Result<()> {
     let active_version = wallet.parameters.protocol_version;
     ensure!(
         active_version < ProtocolVersion(version),
         "the chain is already at protocol version {active_version}"
     );
-    check_proposal_epoch(epoch, wallet)?;
+    set_endorsement_deadline(epoch, wallet).await?;
     let nodes: Vec<NodeKeys> = key_files
         .iter()
         .map(|path| read_json(path))
@@ -461,11 +465,24 @@ fn collect_changes(assignments: Vec<(String, u64)>) -> Result<BTreeMap<String, u
     Ok(changes)
 }
 
-fn check_proposal_epoch(epoch: Epoch, wallet: &Wallet) -> Result<()> {
+/// Makes the wallet's transactions expire when the endorsements for `epoch` are counted.
+async fn set_endorsement_deadline(epoch: Epoch, wallet: &mut Wallet) -> Result<()> {
     let min_epoch = wallet.status.epoch + 2;
     ensure!(
         epoch >= min_epoch,
         "--epoch is {epoch}; the earliest epoch whose parameters can still change is {min_epoch}"
     );
+    let constants: serde_json::Value = wallet.api.get_json("/api/v0/genesis").await?;
+    let epoch_length_slots = constants["epoch_length"]
+        .as_u64()
+        .context("/api/v0/genesis has no epoch_length")?;
+    let counting_epoch = epoch - 1;
+    let deadline = counting_epoch.saturating_mul(epoch_length_slots);
+    if deadline < wallet.ttl {
+        wallet.ttl = deadline;
+        eprintln!(
+            "note: this transaction expires at slot {deadline}, when epoch {counting_epoch} starts and endorsements are counted"
+        );
+    }
     Ok(())
 }

@@ -79,7 +79,7 @@ pub struct Wallet {
     pub keys: WalletKeys,
     pub parameters: Parameters,
     pub status: NodeStatus,
-    ttl: Slot,
+    pub ttl: Slot,
     options: WalletOptions,
     build_file: Option<PathBuf>,
     /// Serializes concurrent commands, so that each sees the files and submissions of the others.
