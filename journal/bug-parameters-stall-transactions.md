@@ -20,6 +20,10 @@ removed their overload. The quarter is just below their rate, and leaves their w
 **Protocol version 4** refuses a genesis or proposal with `max_transaction_work` above `work.max_body_ns` or `work.max_eb_ns`. A proposal that changes only the version is exempt,
 because older releases enact it whatever the values are. `parameters_let_each_lane_carry_the_costliest_transaction` failed before that rule.
 
+The other relations were then read, and five extreme genesis files were tried with one payment on three processes. It was confirmed with `bundle_lifetime_ms`, `header_diffusion_ms`
+or `budget_rate_ns_s` at 1, and with a checkpoint round of one slot. It was not with a `committee_size` that seats under 75% of stake. A genesis of version 4 is now refused for that, and
+`committee_of_a_new_genesis_holds_a_quorum` failed before.
+
 **What remains.** At a very low budget rate, one entry node cannot fill the ranking blocks. With values from an earlier version, a transaction above `work.max_body_ns` that no EB can carry,
 such as one with a certificate, is still admitted and never lands.
 

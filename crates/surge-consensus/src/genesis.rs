@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use surge_crypto::Hash32;
-use surge_ledger::{LedgerGenesis, LedgerState, ProtocolVersion};
+use surge_ledger::{Coin, LedgerGenesis, LedgerState, ProtocolVersion};
 
 use crate::parameters::{get_default_body_bytes, get_default_budget_rate};
 use crate::stake::ValidatorSet;
 use crate::{
-    AppliedBlock, ChainConfig, ChainRule, ConsensusParameters, LaneTiming, MAX_BODY_BYTES,
-    MAX_BUNDLE_BYTES, Parameters, PraosState, Timestamp,
+    AppliedBlock, ChainConfig, ChainRule, Committee, ConsensusParameters, LaneTiming,
+    MAX_BODY_BYTES, MAX_BUNDLE_BYTES, Parameters, PraosState, Timestamp,
 };
 
 /// Version of the genesis format.
@@ -55,6 +55,13 @@ pub enum GenesisError {
     },
     #[error("no pool has stake")]
     NoStake,
+    #[error(
+        "`consensus.committee_size` seats {seated_stake} lovelace of stake; a quorum needs {quorum_stake}"
+    )]
+    CommitteeTooSmall {
+        seated_stake: Coin,
+        quorum_stake: Coin,
+    },
     #[error(transparent)]
     Ledger(#[from] surge_ledger::StateError),
     #[error("cannot serialize genesis: {0}")]
@@ -125,6 +132,9 @@ impl Genesis {
             config.initial_parameters.clone(),
         );
         ensure!(validators.stake.total_stake() > 0, GenesisError::NoStake);
+        if self.parameters.protocol_version >= ProtocolVersion::V4 {
+            check_committee(&validators.committee)?;
+        }
         let praos = PraosState::from_genesis(config, validators);
         Ok(Arc::new(AppliedBlock::from_state(
             ledger,
@@ -230,6 +240,23 @@ fn check_consensus(consensus: &ConsensusParameters) -> Result<(), GenesisError> 
     );
     check_field!(consensus.committee_size, 1..=u16::MAX.into());
     check_field!(consensus.kes_period_slots, at least 1);
+    Ok(())
+}
+
+/// Checkpoints cannot pass over an epoch, so a first committee without a quorum confirms nothing.
+fn check_committee(committee: &Committee) -> Result<(), GenesisError> {
+    let stakes = committee.seats().iter().map(|seat| seat.stake);
+    let (seated_stake, quorum_stake) = (
+        stakes.fold(0, Coin::saturating_add),
+        committee.quorum_stake(),
+    );
+    ensure!(
+        seated_stake >= quorum_stake,
+        GenesisError::CommitteeTooSmall {
+            seated_stake,
+            quorum_stake
+        }
+    );
     Ok(())
 }
 

@@ -66,3 +66,15 @@ fn a_key_file_is_checked_when_it_is_loaded() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn committee_of_a_new_genesis_holds_a_quorum() {
+    let mut genesis = create_network().genesis.clone();
+    genesis.consensus.committee_size = 3;
+    genesis.build().unwrap();
+    genesis.consensus.committee_size = 2;
+    let message = genesis.build().map(drop).unwrap_err().to_string();
+    assert!(message.contains("consensus.committee_size"), "{message}");
+    genesis.parameters.protocol_version = ProtocolVersion::V3;
+    genesis.build().unwrap();
+}
