@@ -291,3 +291,30 @@ fn four_builtins_have_the_operand_limits_of_version_11() {
         }
     }
 }
+
+/// Expected failures: each test asserts the correct behaviour for a known issue of the README.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the written words take longer than their price")]
+    fn price_of_a_budget_covers_the_words_that_it_can_write() {
+        // From `benches/worst_case.rs` on a busy host: 23.8 ms for 4 million words.
+        const MEASURED_PS_PER_WORD: u64 = 5_950;
+        const BUDGET_PRICE_NS: u64 = 20_000_000;
+        let operands = [
+            Expression::from_bool(true),
+            Expression::from_variable(2),
+            Expression::from_variable(2),
+        ];
+        let term = Expression::call_builtin(XorByteString, operands)
+            .repeat_forever()
+            .bind_variable(Expression::from_bytes(&[1; 8_000]));
+        let (result, units) = evaluate_term(Language::V3, &term);
+        assert_eq!(result, Err(EvaluationError::BudgetExceeded));
+        assert!(
+            units.memory * MEASURED_PS_PER_WORD / 1_000 <= BUDGET_PRICE_NS,
+            "the written words take longer than their price: {units}"
+        );
+    }
+}
