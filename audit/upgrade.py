@@ -27,6 +27,7 @@ def confirm_forfeiture(audit: Audit) -> str | None:
         return None
     wallet = Wallet(audit.faucet.key, get_cost_model(node))
     forfeiture = wallet.sign_transaction("forfeiture", audit.funds.pop())
+    audit.history.forfeiture_ids.add(forfeiture.id)
     audit.history.send_request(node, "/api/v0/tx/submit", forfeiture.cbor)
     audit.check_confirmation()
     return forfeiture.id
