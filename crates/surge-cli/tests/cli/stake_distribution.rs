@@ -125,3 +125,21 @@ fn a_proposal_that_restates_version_1_is_refused() {
     let output = wallet.run_command(&url, arguments, 2);
     assert!(output.contains("omit protocol_version=1"), "{output}");
 }
+
+#[test]
+fn a_proposal_of_an_unknown_version_is_refused() {
+    let wallet = StubWallet::new();
+    wallet.create_pool();
+    let url = start_node(&wallet, 1, Some(1));
+    for (change, expected_code) in [
+        ("protocol_version=11", 2),
+        ("protocol_version=4", 0),
+        ("ledger.protocol_version=11", 0),
+    ] {
+        wallet.run_command(
+            &url,
+            &format!("pool endorse --dir pool --epoch 2 {change}"),
+            expected_code,
+        );
+    }
+}

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use surge_consensus::{NodeKeys, VersionEndorsement};
+use surge_consensus::{NodeKeys, Parameters, VersionEndorsement};
 use surge_crypto::{codec, ed25519};
 use surge_ledger::{
     Coin, Credential, Epoch, JOINT_ENDORSEMENT_LABEL, Margin, ParameterProposal, PoolParameters,
-    PoolUpdate, ProtocolVersion, RewardAddress, StakeAction, TransactionBuilder,
+    PoolUpdate, ProtocolVersion, RewardAddress, Slot, StakeAction, TransactionBuilder,
 };
 use surge_node::api::types::{Pool, StakeReport};
 use surge_node::{PUBLIC_FILE_MODE, read_json};
@@ -333,8 +333,18 @@ async fn endorse_proposal(proposal: ParameterProposal, signers: Signers) -> Resu
         proposal.changes.get("protocol_version") != Some(&1),
         "omit protocol_version=1: nodes of the first release ignore a proposal that names it, and would leave the chain"
     );
-    set_endorsement_deadline(proposal.epoch, &mut wallet).await?;
-    wallet.parameters.apply_changes(&proposal.changes)?;
+    let deadline = set_endorsement_deadline(proposal.epoch, &mut wallet).await?;
+    // The changes apply on top of any that are already scheduled.
+    let path = format!("/v1/parameters?slot={deadline}");
+    let parameters: Parameters = wallet.api.get_json(&path).await?;
+    let version = parameters
+        .apply_changes(&proposal.changes)?
+        .protocol_version;
+    ensure!(
+        version.is_supported(),
+        "protocol_version={version} would stop every node of this release, which implements versions up to {}; Cardano's version is ledger.protocol_version",
+        ProtocolVersion::LATEST
+    );
     let action = StakeAction::UpdatePool {
         pool_id: secrets.keys.pool_id,
         update: PoolUpdate::Endorsement(proposal),
@@ -465,8 +475,9 @@ fn collect_changes(assignments: Vec<(String, u64)>) -> Result<BTreeMap<String, u
     Ok(changes)
 }
 
-/// Makes the wallet's transactions expire when the endorsements for `epoch` are counted.
-async fn set_endorsement_deadline(epoch: Epoch, wallet: &mut Wallet) -> Result<()> {
+/// Makes the wallet's transactions expire when the endorsements for `epoch` are counted, and returns
+/// that slot.
+async fn set_endorsement_deadline(epoch: Epoch, wallet: &mut Wallet) -> Result<Slot> {
     let min_epoch = wallet.status.epoch + 2;
     ensure!(
         epoch >= min_epoch,
@@ -484,5 +495,5 @@ async fn set_endorsement_deadline(epoch: Epoch, wallet: &mut Wallet) -> Result<(
             "note: this transaction expires at slot {deadline}, when epoch {counting_epoch} starts and endorsements are counted"
         );
     }
-    Ok(())
+    Ok(deadline)
 }
