@@ -18,6 +18,7 @@ mod queries;
 mod restored_index;
 mod snapshot_import;
 mod submission;
+mod void_bodies;
 
 use std::sync::Arc;
 
@@ -165,7 +166,7 @@ impl Fixture {
     }
 
     fn adopt_block(&mut self, block: Arc<AppliedBlock>) {
-        self.write_object(Object::Body(block.hash, block.body.clone()));
+        self.write_object(Object::Body(block.hash, block.get_signed_body().clone()));
         self.view.unconfirmed.push(block);
         self.publish_view();
     }
