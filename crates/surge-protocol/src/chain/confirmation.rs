@@ -30,8 +30,13 @@ impl Confirmation {
     /// Returns the height up to which `finalized` confirms the blocks of `view`.
     pub fn find_height(view: &ChainView, finalized: Checkpoint, depth: u64) -> Option<Height> {
         let deep_height = view.tip().height.saturating_sub(depth);
-        (view.get_block(finalized.height)?.hash == finalized.block)
-            .then_some(finalized.height.min(deep_height))
+        let block = view.get_block(finalized.height)?;
+        // With another state, the node may have applied other transactions than the quorum.
+        (block.hash == finalized.block
+            && finalized
+                .state_hash
+                .is_none_or(|hash| hash == block.state_hash))
+        .then_some(finalized.height.min(deep_height))
     }
 
     /// Issues the only write of `import`.

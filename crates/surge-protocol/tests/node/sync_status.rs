@@ -183,6 +183,23 @@ fn checkpoint_with_another_state_hash_is_reported_and_is_no_evidence() {
 }
 
 #[test]
+fn block_whose_certified_state_hash_differs_is_not_confirmed() {
+    let (mut harness, blocks) = create_confirmed_chain();
+    let extension = harness.create_fork(&blocks[4], 2);
+    harness.announce_tip(&extension[1]);
+    harness.run_rounds(3);
+    let round = harness.network.config.get_round(harness.now) - 1;
+    let mut link = create_proof(&harness.network, &blocks[4], round, 2).link;
+    link.source.state_hash = Some(Hash32::default());
+    link.target.state_hash = link.source.state_hash;
+    let certificate = certify_link(&harness.network, link, 0..2);
+    harness.send_message(create_status(Some(certificate)));
+    harness.run_for_ms(100);
+    assert_eq!(harness.get_metric("finalized_height", None), 5);
+    assert_eq!(harness.view.confirmed.height, 3);
+}
+
+#[test]
 fn pool_with_an_empty_disk_waits_for_its_recorded_history() {
     let (mut harness, blocks) = create_confirmed_chain();
     let genesis = ChainPoint::from(&*harness.network.genesis_block);
