@@ -20,7 +20,8 @@ A node now fetches shorter chains until it confirms a new block, and no nominati
 history that is two epochs ahead returns in the one round of the first nomination, the pools can still split, until those on the fork are reset again.
 
 **Tests.** `reset_pool_leaves_a_new_nominee_only_once_no_quorum_can_have_justified_it`, `shorter_history_returns_after_the_first_new_certificate` and
-`nomination_of_the_returning_history_starts_no_cool_down`. All failed before.
+`nomination_of_the_returning_history_starts_no_cool_down`. All failed before. The tester's scripts pass. With the crash one round earlier, the pool that had the
+nomination followed the other to the old history within 12 s, in three runs of three.
 
 **Two stalls remain**, each with an expected failure. The runbook says how to avoid both.
 
