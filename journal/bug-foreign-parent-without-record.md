@@ -10,4 +10,6 @@
 
 **Cost.** One earlier write per suspended ancestor, and one more per ancestor in an EB. A crash during that job still loses an invalid ancestor, and then only a TTL or a lost input makes its child final.
 
+[A later fix](bug-crash-loses-rolled-back-parent.md) covers parents in ranking blocks.
+
 **Tests.** `an_expiry_becomes_final_although_a_restart_follows_the_rollback_of_a_foreign_parent` and `ancestors_in_an_uncommitted_endorser_block_are_recorded_with_their_descendant` fail without the fix. `a_suspended_foreign_parent_is_recorded_with_its_first_child` covers the valid ancestor.
