@@ -52,7 +52,7 @@ cores, most of all in the development baseline. Δ is the worst or second worst 
   With no quota, 300 tx/s and one busy loop per core, 0 of 13,500 transactions landed. An unchanged network on the same cores
   at the same time landed 12,484 and refused none. Applying it only in a shortage would not help, because the node's measure of
   a shortage does not tell a quota from another process.
-- The first full body of a surge took 0.9 s or more in every run that had one, also at 300 tx/s and under `SCHED_IDLE`.
+- The first full body of a surge took 0.87 s or more in every run that had one, also at 300 tx/s and under `SCHED_IDLE`.
   It precedes the detection of the shortage, which took about 4 s.
 
 Not tried: a second set of threads under `SCHED_IDLE` that runs only while the node observes suspensions of the whole process,

@@ -364,6 +364,41 @@ fn at_a_low_load_an_eb_takes_a_chain_that_exceeds_three_bodies() {
     assert_eq!(node.select_all().len(), long_chain.len());
 }
 
+fn create_node_with_stalled_lane(network: &TestNetwork) -> TestNode {
+    let (mut node, payment) = (TestNode::new(network), network.create_payment(99));
+    node.reserves_for_bodies = true;
+    node.announce_endorser_block(&network.create_endorser_block(0, std::slice::from_ref(&payment)));
+    node.roll_back_chain();
+    node.add_body(&[&payment]);
+    node
+}
+
+#[test]
+fn an_eb_of_a_stalled_lane_leaves_the_highest_fees_to_bodies() {
+    let network = create_network();
+    let mut node = create_node_with_stalled_lane(&network);
+    let bid = create_bid(&network, 0, 250);
+    node.receive_transactions(&create_payments(&network, 100..700));
+    node.receive_transactions(std::slice::from_ref(&bid));
+    let selected_ids = node.select_all();
+    assert!(!selected_ids.contains(&bid.id()), "the EB has the bid");
+    assert_ne!(selected_ids, []);
+    assert_eq!(node.select_body(10_000)[0], bid.id());
+}
+
+/// Only the certificate of an EB ends the stall.
+#[test]
+fn an_eb_of_a_stalled_lane_takes_a_chain_that_exceeds_three_bodies() {
+    let network = create_network();
+    let mut node = create_node_with_stalled_lane(&network);
+    let chain = std::iter::successors(Some(network.create_payment(0)), |parent| {
+        Some(network.create_child(parent))
+    });
+    let chain = Vec::from_iter(chain.take(900));
+    node.receive_transactions(&chain);
+    assert_eq!(node.select_all(), collect_ids(&chain));
+}
+
 #[test]
 fn costly_transactions_neither_exceed_the_work_of_a_selection_nor_outbid_cheap_ones() {
     let network = create_network();

@@ -91,7 +91,8 @@ impl MempoolSnapshot {
         snapshot
     }
 
-    /// Selects as many transactions as fit the next bodies at a low load, and otherwise the urgent ones.
+    /// Selects as many transactions as fit the next bodies at a low load or while the lane is stalled,
+    /// and otherwise the urgent ones.
     fn select_reserved<'a>(
         &'a self,
         config: &ChainConfig,
@@ -116,11 +117,17 @@ impl MempoolSnapshot {
         builder.add_transactions(max_bytes, |_, summary| {
             summary.has_urgent || self.is_load_low
         });
+        let mut always_reserved = Vec::new();
+        if self.is_lane_stalled {
+            always_reserved = std::mem::take(&mut builder.selected);
+            builder.add_transactions(max_bytes, |_, _| true);
+        }
         let mut reserved = std::mem::take(&mut builder.selected);
-        // A chain that starts in a body is confined to bodies, which it can outgrow.
-        if !self.is_lane_stalled && !reserved.is_empty() {
+        // A chain that starts in a body is confined to bodies, which it can outgrow. It could also
+        // leave nothing for the EB whose certificate ends a stall.
+        if !reserved.is_empty() {
             let mut chained_ids = collect_backlog_ancestors(&reserved, &builder.selector);
-            if !self.is_load_low {
+            if !self.is_load_low && !self.is_lane_stalled {
                 chained_ids.extend(collect_chained_ids(&reserved));
             }
             reserved.retain(|(transaction, _)| !chained_ids.contains(&transaction.id()));
@@ -129,8 +136,7 @@ impl MempoolSnapshot {
         let min_ttl = config.get_min_eb_ttl(parameters, slot);
         builder.may_conflict_with_branch = true;
         builder.add_transactions(max_bytes, |_, summary| summary.min_ttl < min_ttl);
-        reserved.extend(builder.selected);
-        reserved
+        [always_reserved, reserved, builder.selected].concat()
     }
 }
 
