@@ -364,7 +364,7 @@ fn at_a_low_load_an_eb_takes_a_chain_that_exceeds_three_bodies() {
     assert_eq!(node.select_all().len(), long_chain.len());
 }
 
-fn create_node_with_stalled_lane(network: &TestNetwork) -> TestNode {
+pub fn create_node_with_stalled_lane(network: &TestNetwork) -> TestNode {
     let (mut node, payment) = (TestNode::new(network), network.create_payment(99));
     node.reserves_for_bodies = true;
     node.announce_endorser_block(&network.create_endorser_block(0, std::slice::from_ref(&payment)));

@@ -3,3 +3,4 @@
 mod original_limits;
 mod peer_reports;
 mod pending_states;
+mod stalled_lane;
