@@ -17,7 +17,8 @@ from wallet import Wallet
 EPOCH_LENGTH_SLOTS = 240
 ACTIVATION_TIMEOUT_S = 300
 RESTART_INTERVAL_S = 8
-PROTOCOL_VERSION = 4
+# The newest version that a devnet, which has no cold keys, can endorse.
+PROTOCOL_VERSION = 3
 
 
 def confirm_forfeiture(audit: Audit) -> str | None:
@@ -55,6 +56,8 @@ def restart_nodes(audit: Audit, binary: Path) -> None:
 
 def activate_version(audit: Audit, binary: Path) -> None:
     node = audit.nodes[0]
+    if node.send_request("/v1/parameters")[1].get("protocol_version", 1) >= PROTOCOL_VERSION:
+        return
     directory = node.config_file.parent.parent
     epoch = node.send_request("/v1/status")[1]["epoch"] + 3
     command = [str(binary), "pool", "endorse-version", f"--version={PROTOCOL_VERSION}"]

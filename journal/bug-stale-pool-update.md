@@ -20,7 +20,7 @@ A generation number in each update was considered. It would also order keys that
 an offline machine could only take it from its clock.
 
 **Limits.** Versions 1 to 3 keep their rules, so there only the command checks. The ledger does not know keys that were replaced before version 4, or those of a
-recovery that never landed.
+recovery that never landed. `a_file_that_was_built_before_a_recovery_does_not_register_the_replaced_keys` is expected to fail for versions 1 to 3.
 
 **Cost.** Keys that an earlier release recovered and did not register must be recovered again. A pool cannot return to a replaced key on purpose. The stake
 state has one more optional field, which is absent before version 4, so stored states need no migration.

@@ -7,7 +7,7 @@ Earlier entries and the documents list limits without saying which are faults. T
 | Limit | State |
 |---|---|
 | A void body applies none of its certified EBs | [Fixed from version 4](bug-void-body-drops-commits.md), for those that can apply |
-| A joint endorsement counts live stake and splits releases | [Replaced for version 4](bug-joint-endorsement-splits-releases.md). Open on chains of versions 1 and 2 |
+| A joint endorsement counts live stake and splits releases | [Open on chains of versions 1 and 2](bug-joint-endorsement-splits-releases.md). Version 4 has none |
 | An epoch without stake ends the chain | [Fixed from version 4](bug-epoch-without-stake.md) |
 | Two Plutus operations exceed their price | [Open](bug-plutus-allocation-price.md) |
 | Version 1 commits an EB after a TTL, leaves the order of commits to voters, and accepts keys of small order | Fixed from version 2. Signed history keeps its rules |
@@ -18,7 +18,7 @@ Earlier entries and the documents list limits without saying which are faults. T
 |---|---|
 | A certified EB that conflicts or is out of order does not apply | The alternative is a double spend, or Praos waiting for execution |
 | Confirmation ends if over 25% of one epoch's stake never votes, including stake without a voting key or a seat | Passing over a committee would let two sides of a partition confirm |
-| Stolen node keys of 75% of stake can activate a version | Devnets have no other keys. For version 4, a pool's cold key can exclude its node key |
+| Stolen node keys of 75% of stake can activate version 2 or 3 | Signed history keeps that rule. Version 4 needs cold keys |
 | Funds of version 1 on keys of small order or undecodable scripts cannot be spent later | Anyone can spend the former under version 1, and the upgrade steps say to move both |
 | A zero withdrawal in an EB lands although its account has changed | A certified EB must have one verdict on every state that has its inputs. It moves nothing |
 | A key's owner can craft a signature that only this ledger accepts | Batch and single verification must agree. It needs the secret key |

@@ -66,7 +66,6 @@ mod parameters;
 mod praos;
 mod stake;
 mod time;
-mod version_endorsement;
 mod vote;
 
 pub use announcement::{
@@ -106,5 +105,4 @@ pub use praos::{
 };
 pub use stake::{EpochContext, StakeDistribution, StakeSnapshot};
 pub use time::Timestamp;
-pub use version_endorsement::VersionEndorsement;
 pub use vote::{Certificate, CertificateError, Vote, VoteSubject, verify_votes};

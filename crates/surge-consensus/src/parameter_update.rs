@@ -8,15 +8,11 @@ use std::collections::BTreeMap;
 use surge_ledger::{Coin, Epoch, LedgerState, ProtocolVersion};
 
 use crate::genesis::{check_parameters, check_transaction_work};
-use crate::version_endorsement::has_version_quorum;
-use crate::{EpochContext, GenesisError, Parameters, VersionEndorsement};
+use crate::{EpochContext, GenesisError, Parameters};
 
 /// Changing it would make every existing address unusable.
 const NETWORK_ID_NAME: &str = "ledger.network_id";
 const PROTOCOL_VERSION_NAME: &str = "protocol_version";
-/// Bound on the due epochs whose [`VersionEndorsement`]s a transition looks up. Several are due only
-/// after epochs without a block.
-const MAX_DUE_EPOCH_COUNT: usize = 100;
 
 /// Why a proposal cannot take effect.
 #[derive(Debug, thiserror::Error)]
@@ -107,16 +103,8 @@ pub(crate) fn enact_proposal(
             *stake = stake.saturating_add(pool.stake);
         }
     }
-    let endorsed = stake_by_proposal
+    let (proposal, _) = stake_by_proposal
         .into_iter()
-        .find(|(_, stake)| *stake >= context.committee.quorum_stake());
-    if let Some((proposal, _)) = endorsed {
-        return context.parameters.apply_changes(&proposal.changes).ok();
-    }
-    let is_version_endorsed = context.parameters.protocol_version < VersionEndorsement::VERSION
-        && due_epochs
-            .take(MAX_DUE_EPOCH_COUNT)
-            .any(|epoch| has_version_quorum(ledger, context, epoch));
-    is_version_endorsed
-        .then(|| Parameters::clone(&context.parameters).with_version(VersionEndorsement::VERSION))
+        .find(|(_, stake)| *stake >= context.committee.quorum_stake())?;
+    context.parameters.apply_changes(&proposal.changes).ok()
 }

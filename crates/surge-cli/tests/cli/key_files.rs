@@ -149,3 +149,24 @@ fn config_renews_or_refuses_an_expired_kes_key_of_any_start_period() {
     let keys = workspace.read_json("pool/keys.json");
     assert_eq!(keys["pool"]["operational_certificate"]["start_period"], 73);
 }
+
+/// The scripted node accepts the file, as a ledger of protocol version 1 to 3 does.
+#[test]
+#[should_panic(expected = "replaced keys were submitted")]
+fn a_file_that_was_built_before_a_recovery_does_not_register_the_replaced_keys() {
+    let wallet = StubWallet::new();
+    wallet.create_pool();
+    let workspace = &wallet.workspace;
+    let arguments = format!("pool update --dir pool --build update.json {POOL_TERMS}");
+    wallet.run_command(&start_node_with_pool(&wallet, "pool"), &arguments, 0);
+    workspace.run("transaction sign --dir pool update.json", 0);
+    copy_pool_file(&wallet, "cold.skey", "recovered");
+    workspace.run("pool recover --dir recovered --genesis genesis.json", 0);
+    let url = start_node_with_pool(&wallet, "recovered");
+    let mut command =
+        workspace.create_command(&format!("transaction submit update.json --api-url {url}"));
+    assert!(
+        !command.output().unwrap().status.success(),
+        "replaced keys were submitted"
+    );
+}

@@ -45,11 +45,6 @@ fn start_node(
         ),
     );
     status["genesis_hash"] = json!(genesis.build_config().unwrap().genesis_hash);
-    let pool = json!({
-        "id": id, "live_stake": 4, "active_stake": 4, "reward_address": "", "pledge": 0, "cost": 0,
-        "margin": 0, "delegator_count": 0, "operational_certificate_counter": 0, "block_count": 0,
-        "endorsement_epoch": 2,
-    });
     wallet.start_node(&[100 * ADA], move |request| {
         Response::Json(match request.path.as_str() {
             "/v1/stake" => distribution.clone(),
@@ -57,7 +52,6 @@ fn start_node(
             "/api/v0/genesis" => json!({"epoch_length": EPOCH_LENGTH_SLOTS}),
             "/v1/status" => status.clone(),
             "/v1/parameters" => parameters.clone(),
-            path if path.starts_with("/v1/pools/") => pool.clone(),
             _ => return Response::Default,
         })
     })
@@ -89,17 +83,6 @@ fn a_joint_endorsement_needs_a_quorum_of_both_active_and_live_stake() {
         let arguments = "pool endorse-version --version 3 --epoch 2 pool/keys.json";
         wallet.run_command(&url, arguments, expected_code);
     }
-}
-
-#[test]
-fn a_version_endorsement_that_the_cold_key_overrules_is_not_sent() {
-    let wallet = StubWallet::new();
-    wallet.create_pool();
-    let url = start_node(&wallet, 1, Some(1));
-    let command = "pool endorse-version --version 4 pool/keys.json";
-    let output = wallet.run_command(&url, &format!("{command} --epoch 2"), 2);
-    assert!(output.contains("overrules its node key"), "{output}");
-    wallet.run_command(&url, &format!("{command} --epoch 3"), 0);
 }
 
 #[test]

@@ -16,7 +16,6 @@ mod genesis;
 mod parameter_updates;
 mod praos;
 mod retirement;
-mod version_endorsements;
 mod write_sets;
 mod zero_withdrawals;
 

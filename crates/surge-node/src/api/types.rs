@@ -442,8 +442,6 @@ pub struct Pool {
     /// Blocks forged in this epoch.
     pub block_count: u64,
     pub retirement_epoch: Option<u64>,
-    /// The epoch of the proposal that the pool endorsed last.
-    pub endorsement_epoch: Option<u64>,
 }
 
 /// A registered stake account at the tip.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use surge_consensus::{NodeKeys, Parameters, VersionEndorsement};
+use surge_consensus::{NodeKeys, Parameters};
 use surge_crypto::{codec, ed25519};
 use surge_ledger::{
     Coin, Credential, Epoch, JOINT_ENDORSEMENT_LABEL, Margin, ParameterProposal, PoolParameters,
@@ -23,9 +23,6 @@ use super::transaction::TransactionFile;
 use super::wallet::{Wallet, WalletOptions};
 
 const BASIS_POINTS_PER_UNIT: u64 = 10_000;
-/// The part of `max_transaction_bytes` per [`VersionEndorsement`]: twice the size of its
-/// certificates, script and signature, which leaves the rest for inputs and change.
-const VERSION_ENDORSEMENT_BYTES: u64 = 600;
 
 #[derive(clap::Subcommand)]
 pub enum PoolCommand {
@@ -95,7 +92,7 @@ pub enum PoolCommand {
     },
     /// Endorses a protocol version without cold keys, for pools that together have 75% of stake.
     EndorseVersion {
-        #[arg(long, value_parser = clap::value_parser!(u16).range(2..=4))]
+        #[arg(long, value_parser = clap::value_parser!(u16).range(2..=3))]
         version: u16,
         /// The first epoch with the new version: at least two after the current one.
         #[arg(long)]
@@ -368,11 +365,7 @@ async fn endorse_jointly(
         .iter()
         .map(|path| read_json(path))
         .collect::<Result<_, _>>()?;
-    let stake: StakeReport = wallet.api.get_json("/v1/stake").await?;
-    check_quorum(&nodes, &stake)?;
-    if ProtocolVersion(version) == VersionEndorsement::VERSION {
-        return send_version_endorsements(epoch, &nodes, &stake, wallet).await;
-    }
+    check_quorum(&nodes, wallet).await?;
     // The metadatum takes effect only beside a stake action. These two cancel out.
     let stake_key = ed25519::SecretKey::from_seed(&rand::random());
     let credential = Credential::Key(stake_key.public_key().hash());
@@ -395,59 +388,10 @@ async fn endorse_jointly(
         .await
 }
 
-/// Sends the endorsement of each pool whose node key is among `nodes`, in as many transactions as needed.
-async fn send_version_endorsements(
-    epoch: Epoch,
-    nodes: &[NodeKeys],
-    stake: &StakeReport,
-    wallet: &Wallet,
-) -> Result<()> {
-    let secret_keys = BTreeMap::from_iter(
-        nodes
-            .iter()
-            .map(|node| (node.node_key.public_key(), &node.node_key)),
-    );
-    let signers = Vec::from_iter(
-        stake
-            .live
-            .iter()
-            .filter_map(|pool| Some((pool.id, *secret_keys.get(&pool.node_key?)?))),
-    );
-    for (pool_id, _) in &signers {
-        let pool: Pool = wallet.api.get_json(&format!("/v1/pools/{pool_id}")).await?;
-        if let Some(other_epoch) = pool.endorsement_epoch {
-            ensure!(
-                other_epoch < epoch,
-                "pool {pool_id} has endorsed a proposal for epoch {other_epoch}, which overrules its node key; give a later --epoch, or omit its key file"
-            );
-        }
-    }
-    let limits = &wallet.parameters.ledger;
-    for chunk in signers.chunks((limits.max_transaction_bytes / VERSION_ENDORSEMENT_BYTES) as usize)
-    {
-        let mut builder = TransactionBuilder::new();
-        for &(pool_id, key) in chunk {
-            let endorsement = VersionEndorsement {
-                node_key: key.public_key(),
-                epoch,
-            };
-            let credential = endorsement.get_credential();
-            let address = RewardAddress {
-                network_id: wallet.network_id(),
-                credential,
-            };
-            builder = builder.add_script(endorsement.create_script());
-            builder = add_delegation(wallet, builder, address, pool_id).await?;
-        }
-        let keys = Vec::from_iter(chunk.iter().map(|&(_, key)| key));
-        wallet.send_transaction(builder, &keys).await?;
-    }
-    Ok(())
-}
-
-/// Endorsements are counted with the active stake of a later epoch, so this requires a quorum of both
-/// the active and the live stake.
-fn check_quorum(nodes: &[NodeKeys], stake: &StakeReport) -> Result<()> {
+/// The ledger ignores a joint endorsement without a quorum of live stake, and it activates nothing
+/// without one of active stake. This reports either beforehand.
+async fn check_quorum(nodes: &[NodeKeys], wallet: &Wallet) -> Result<()> {
+    let stake: StakeReport = wallet.api.get_json("/v1/stake").await?;
     let node_keys = Vec::from_iter(nodes.iter().map(|node| Some(node.node_key.public_key())));
     let signers = (stake.live.iter()).filter(|pool| node_keys.contains(&pool.node_key));
     let pool_ids = Vec::from_iter(signers.map(|pool| pool.id));

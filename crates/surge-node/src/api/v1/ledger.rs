@@ -237,7 +237,6 @@ pub async fn get_pool(State(state): SharedState, Path(id): Path<String>) -> ApiR
             delegator_count: pool.delegator_count,
             block_count: pool.block_count,
             retirement_epoch: pool.retirement_epoch,
-            endorsement_epoch: pool.endorsement.as_ref().map(|proposal| proposal.epoch),
         }))
     };
     state.query_chain(QueryClass::Bulk, describe_pool).await
