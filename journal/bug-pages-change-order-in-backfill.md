@@ -27,15 +27,16 @@ returns with a later block. A client that cannot name a block keeps the order of
 for 10 minutes, which also covers `?pending=true` and `/assets/{unit}/addresses`. A cached list names its order. The snapshot's
 own block, which answered 503 to `?block=` until its backfill, can now be pinned.
 
-Under `/v1`, a first page may be followed by pinned pages, so it has the order of its block. A later page without `?block=`
-continues the order of the client's previous page, and all that client's pages then keep it. For 10 minutes after a restart during
+Under `/v1`, a first page may be followed by pinned pages, so it has the order of its block. A page without `?block=` that directly
+follows the client's highest page so far continues that page's order. Giving all that client's pages that order was tried, and a
+reviewing tester, a model, then lost outputs of pinned pages across a restart. For 10 minutes after a restart during
 a backfill, a client without a previous page counts as one that has read the provisional order. The migration of format 2 puts the
 skipped outputs at height 0, so it makes the sorted range start there.
 
 **Limits.** Pages from two nodes can differ while one of them has the provisional order
 (expected failure `pages_of_two_nodes_under_one_block_form_one_list_during_a_backfill`). Pages without `?block=` can mix the
-orders across a restart that follows the backfill, and under `/v1` if a second program of one client starts a list between the
-first program's pages 1 and 2, just as the order changes.
+orders across a restart that follows the backfill, and under `/v1` if a second program of one client starts the same list, or the pages are
+not consecutive, just as the order changes.
 
 No fix for two nodes keeps the other promises. A documented request has only a block and an offset, so two nodes agree only if
 the order is a function of what both have:

@@ -26,6 +26,11 @@ That alone was tried before and undone, because it left every payment without ch
 query also requests the block. When it arrives, the writer records its outcomes and deletes its objects again, so queries
 cannot fill the disk.
 
+A third tester, a model, found two regressions. Blocks of protocol version 1 lost their statuses too, although they have no
+scripts; the header or the chain's version now tells those (`a_pruned_payment_of_protocol_version_1_is_confirmed`). And requests for a block
+that no peer had kept a damaged one from being repaired; a newer block now replaces the one under repair
+(`older_block_that_no_peer_has_does_not_delay_a_repair`).
+
 ## Cost
 
 Pruning advances by at most about 20,000 blocks and earlier releases' transactions per call. A successful transaction

@@ -25,9 +25,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
 /// How a request relates to the other pages of its list.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum PageKind {
-    /// It names its block, or is a first page whose block the later ones can name.
+    /// It names its block.
     Pinned,
-    Unpinned,
+    /// It could name a block but does not, and has this page number.
+    Unpinned(u32),
     /// No page of its list can name a block. That is another list than one of the other kinds.
     Unpinnable,
 }
@@ -38,8 +39,8 @@ type ListingKey = (ClientId, OutputKey, bool);
 /// The order of the last page that a client has read of one list.
 struct Listing {
     unordered_heights: Range<Height>,
-    /// Whether an unpinned page has used that order.
-    is_unpinned: bool,
+    /// The greatest number of an unpinned page in that order, or `None` if it is unknown.
+    max_page_number: Option<u32>,
     requested_at: Instant,
 }
 
@@ -60,7 +61,7 @@ impl ListingOrders {
             by_listing: Mutex::default(),
             interrupted: Listing {
                 unordered_heights,
-                is_unpinned: false,
+                max_page_number: None,
                 requested_at: Instant::now(),
             },
         }
@@ -70,8 +71,8 @@ impl ListingOrders {
 impl Chain<'_> {
     /// Returns the heights whose outputs a list under `block` sorts by reference.
     ///
-    /// An unpinned page continues the order of the previous page that `client` has read of `key`. All
-    /// its pages then keep that order, until it has been idle for [`IDLE_TIMEOUT`].
+    /// A pinned page has the order of its block, and so has a first page that pinned ones can follow.
+    /// An unpinnable page, or the next unpinned one, has that of the last page that `client` has read.
     pub fn select_listing_order(
         &self,
         block: &AppliedBlock,
@@ -82,16 +83,24 @@ impl Chain<'_> {
         let (orders, now) = (&self.state.listing_orders, Instant::now());
         let mut heights =
             (orders.by_block).select_unordered_heights(&self.state.database, block)?;
+        if kind == PageKind::Pinned {
+            return Ok(heights);
+        }
         let listing_key = (client, key.clone(), kind == PageKind::Unpinnable);
         let mut listings = orders.by_listing.lock();
         let stored = listings
             .as_ref()
             .and_then(|listings| listings.peek(&listing_key));
         let previous = stored.unwrap_or(&orders.interrupted);
-        let mut is_unpinned = kind != PageKind::Pinned;
+        let page_number = match kind {
+            PageKind::Unpinned(number) => Some(number),
+            PageKind::Pinned | PageKind::Unpinnable => None,
+        };
+        let is_continued = page_number.is_none_or(|number| {
+            number > 1 && previous.max_page_number.is_none_or(|max| max == number - 1)
+        });
         if !previous.unordered_heights.is_empty() && now < previous.requested_at + IDLE_TIMEOUT {
-            is_unpinned |= previous.is_unpinned;
-            if is_unpinned && heights.is_empty() {
+            if is_continued && heights.is_empty() {
                 heights = previous.unordered_heights.clone();
             }
         } else if heights.is_empty() {
@@ -99,7 +108,10 @@ impl Chain<'_> {
         }
         let listing = Listing {
             unordered_heights: heights.clone(),
-            is_unpinned,
+            max_page_number: match page_number {
+                Some(1) => page_number,
+                _ => page_number.max(previous.max_page_number),
+            },
             requested_at: now,
         };
         let listings = listings.get_or_insert_with(|| LruCache::new(MAX_LISTING_COUNT));

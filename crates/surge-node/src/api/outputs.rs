@@ -57,7 +57,7 @@ pub fn list_outputs<const MAX_SIZE: usize>(
         OutputSource::Block(selector) => {
             let block = chain.select_state(selector)?;
             let kind = match selector {
-                BlockSelector::Latest if !paging.is_first_page() => PageKind::Unpinned,
+                BlockSelector::Latest => PageKind::Unpinned(paging.get_page_number()),
                 _ => PageKind::Pinned,
             };
             read_page(block, kind)

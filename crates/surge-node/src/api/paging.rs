@@ -70,8 +70,8 @@ impl<const MAX_SIZE: usize> Paging<MAX_SIZE> {
         items.skip(offset).take(size).collect()
     }
 
-    pub fn is_first_page(&self) -> bool {
-        self.page.is_none_or(|page| page.get() == 1)
+    pub fn get_page_number(&self) -> u32 {
+        self.page.map_or(1, NonZeroU32::get)
     }
 
     pub fn is_reversed(&self) -> bool {

@@ -117,6 +117,7 @@ impl Chain<'_> {
         let record = self.get_cached_block(height)?;
         let has_failed = match &record.failed_indexes {
             Some(indexes) => Some(indexes.binary_search(&index).is_ok()),
+            None if self.predates_plutus(&record) => Some(false),
             None => self.derive_failure(id, location)?,
         };
         let inclusion = Inclusion {
@@ -134,6 +135,15 @@ impl Chain<'_> {
             (Some(false), true) => TransactionStatus::Confirmed(inclusion),
             (Some(false), false) => TransactionStatus::Included(inclusion),
         })
+    }
+
+    /// Returns whether `record` is known to have protocol version 1, under which no script can fail.
+    fn predates_plutus(&self, record: &BlockRecord) -> bool {
+        let parameters = &self.view.confirmed.praos.context().parameters;
+        let header = record.block.header.as_ref();
+        parameters.ledger.execution.is_none()
+            || (self.state.config.is_execution_deferred(parameters)
+                && header.is_some_and(|header| header.parent_state_hash.is_some()))
     }
 
     /// Returns whether a transaction failed, in a block whose record has no `failed_indexes`.

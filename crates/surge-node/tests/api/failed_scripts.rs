@@ -296,3 +296,34 @@ async fn failed_script_without_outputs_that_an_earlier_release_pruned_is_not_con
     fixture.write_object(body);
     assert_eq!(fixture.get_report(&failed).await["status"], "failed");
 }
+
+#[tokio::test]
+async fn a_pruned_payment_of_protocol_version_1_is_confirmed() {
+    let (network, directory) = unpack_node(include_bytes!("../released/0.1.0.tar.zst"));
+    {
+        let engine = fjall::Database::builder(directory.path().join("store/tables"))
+            .open()
+            .unwrap();
+        let objects = engine.keyspace("objects", Default::default).unwrap();
+        // The key of an object starts with the header of a CBOR array.
+        for entry in objects.prefix([0x82]) {
+            objects.remove(entry.key().unwrap()).unwrap();
+        }
+    }
+    let fixture = Fixture::start_in_directory(network, ApiConfig::default(), directory).await;
+    let reader = fixture.database.read().unwrap();
+    let heights = 1..=fixture.view.confirmed.height;
+    let mut ids = heights.flat_map(|height| reader.get_transaction_ids(height).unwrap().unwrap());
+    let id_with_one_output = ids.find(|id| {
+        let reference = id.get_output_reference(1);
+        fixture
+            .view
+            .confirmed
+            .ledger
+            .get_output(&reference)
+            .is_none()
+            && !reader.is_spent(&reference, 0).unwrap()
+    });
+    let path = format!("/v1/transactions/{}", id_with_one_output.unwrap());
+    assert_eq!(fixture.get_json(&path).await["status"], "confirmed");
+}

@@ -139,10 +139,14 @@ async fn v1_pages_without_a_block_form_one_list_across_the_end_of_a_backfill() {
     let omitted_count = count_omitted([&first, &second], &blocks);
     assert_eq!(omitted_count, 0, "pages without a block omit outputs");
 
-    // The client's next listing may request its pages in any order, or pin them.
+    // The client's next listing may be pinned, and so must not depend on this node's memory.
     let query = format!("&block={}", fixture.view.tip().hash);
+    let first = fixture.get_page("/v1", 1, &query).await;
     assert_eq!(fixture.get_page("/v1", 1, "").await, first);
-    assert_eq!(fixture.get_page("/v1", 2, &query).await, second);
+    assert_eq!(
+        first,
+        Vec::from_iter(list_created(&blocks[1]).into_iter().rev())
+    );
 }
 
 #[tokio::test]

@@ -116,17 +116,23 @@ impl Backfill {
         self.needs_advance |= !self.window.is_empty();
     }
 
-    /// Reads the damaged block at `height` in order to repair it, unless another repair is running.
+    /// Reads the damaged block at `height` in order to repair it.
     pub fn handle_damage(&self, effects: &mut Effects, height: Height) {
-        if self.repair.is_none() {
+        if self.may_repair(height) {
             effects.spawn(create_read_job(height, SyncJobResult::DamagedBlockRead));
         }
     }
 
+    /// A newer block replaces the one under repair, which every peer may have pruned.
+    fn may_repair(&self, height: Height) -> bool {
+        (self.repair.as_ref()).is_none_or(|(block, _)| block.header.height < height)
+    }
+
     pub(super) fn start_repair(&mut self, effects: &Effects, block: Option<ConfirmedBlock>) {
-        if let Some(block) = block.and_then(IncompleteBlock::from_entry) {
-            self.repair
-                .get_or_insert((block, effects.now + effects.limits.sync.repair_timeout));
+        if let Some(block) = block.and_then(IncompleteBlock::from_entry)
+            && self.may_repair(block.header.height)
+        {
+            self.repair = Some((block, effects.now + effects.limits.sync.repair_timeout));
         }
     }
 

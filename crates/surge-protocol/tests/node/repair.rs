@@ -7,6 +7,15 @@ use crate::harness::Harness;
 
 #[test]
 fn objects_of_a_damaged_block_are_fetched_again() {
+    check_repair(false);
+}
+
+#[test]
+fn older_block_that_no_peer_has_does_not_delay_a_repair() {
+    check_repair(true);
+}
+
+fn check_repair(requests_older_block: bool) {
     let mut harness = Harness::new(ChainRule::Pipelined);
     let data = harness.create_endorser_block(0..40);
     let [_, block] = harness
@@ -26,6 +35,21 @@ fn objects_of_a_damaged_block_are_fetched_again() {
         .confirmed_blocks
         .insert(block.height, block.as_ref().into());
 
+    if requests_older_block {
+        let content = testing::BlockContent {
+            transactions: vec![harness.network.create_payment(41)],
+            ..Default::default()
+        };
+        let older = harness
+            .network
+            .extend_chain(&harness.network.genesis_block, content);
+        harness
+            .disk
+            .confirmed_blocks
+            .insert(older.height, older.as_ref().into());
+        harness.handle_event(Event::BlockDamaged(older.height));
+        harness.run_for_ms(1_000);
+    }
     harness.handle_event(Event::BlockDamaged(block.height));
     harness.run_for_ms(5_000);
     for key in ObjectKey::iter_endorser_block(&data.manifest).chain([ObjectKey::Body(block.hash)]) {
