@@ -16,8 +16,12 @@ The certificate of a reset link is an ordinary one, which earlier releases verif
 A reset pool that lacks nothing may be needed for either quorum. Two votes in one round could justify two blocks in it, so the pool alternates.
 The command also no longer takes a read error for a corrupt record, which dropped the certificate.
 
-**Cost.** The record has an optional fourth field. Only reset nodes relay reset votes, so relays between the pools must be reset too, as the runbook says. Resuming takes up to two
-more rounds. A pool whose record is lost or corrupt still counts toward the 50%, with or without a reset.
+**Review.** Another tester, a model, found three faults of this fix, each of which now has a test. With a corrupt record, 60% still undid a payment: such a pool now casts only reset votes until a later round is certified. A reset with a clock
+an hour ahead kept the pool alternating, so no two consecutive rounds were certified: it now alternates only after a failed round. A reinstalled relay dropped the reset votes: any node now opens the link once a peer mentions it.
+
+**Cost.** The record has an optional fourth field. Earlier releases neither cast nor relay reset votes, so a reset needs the upgrade first. Resuming takes up to two more rounds. A pool with over 25% that accepts
+a loss without a readable record stops confirmation until 75% do. One that loses its record and accepts no loss still counts toward the 50%, since it cannot be told from a new pool
+(`pool_without_disk_and_signing_record_casts_no_surrounding_vote`, an expected failure).
 
 **Tests.** In `tests/node/history_reset.rs`, `vote_of_a_reset_pool_does_not_combine_with_those_of_other_pools`, `reset_pools_below_the_quorum_report_no_absence` and
 `reset_pool_that_recovers_its_blocks_votes_with_pools_that_were_not_reset`. All failed before.

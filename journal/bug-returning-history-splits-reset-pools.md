@@ -18,6 +18,7 @@ A node now fetches shorter chains until it confirms a new block, and no nominati
 
 **Limits.** Up to 25% of stake can return while the rest goes on; those nodes need the runbook again. A node counts votes only in a committee that it knows. If a
 history that is two epochs ahead returns in the one round of the first nomination, the pools can still split, until those on the fork are reset again.
+Protocol version 1 has no nomination, and so no middle stage: `reset_pool_of_version_1_does_not_return_after_it_voted_for_a_new_block` is an expected failure.
 
 **Tests.** `reset_pool_leaves_a_new_nominee_only_once_no_quorum_can_have_justified_it`, `shorter_history_returns_after_the_first_new_certificate` and
 `nomination_of_the_returning_history_starts_no_cool_down`. All failed before. The tester's scripts pass. With the crash one round earlier, the pool that had the

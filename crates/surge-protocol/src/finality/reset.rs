@@ -21,6 +21,8 @@ pub(super) struct Reset {
     pub round: Round,
     /// See [`SigningRecord::lost_certificate`].
     pub lost_certificate: Option<Box<CheckpointCertificate>>,
+    /// An ordinary vote from a source of an earlier round may surround one from before the reset.
+    min_source_round: Round,
     /// Whether the node has confirmed no block that was forged after `round`.
     pub is_pending: bool,
     /// The adopted targets of certificates up to `round` that the justified checkpoint permits.
@@ -34,10 +36,19 @@ pub(super) struct Reset {
 }
 
 impl Reset {
-    pub fn from_record(config: Arc<ChainConfig>, record: &SigningRecord) -> Option<Self> {
+    pub fn from_record(
+        config: Arc<ChainConfig>,
+        record: &SigningRecord,
+        start_round: Round,
+    ) -> Option<Self> {
+        let round = record.reset_round?;
         Some(Self {
             config,
-            round: record.reset_round?,
+            round,
+            min_source_round: match &record.lost_certificate {
+                Some(lost) => lost.link.target.round,
+                None => round.min(start_round) + 1,
+            },
             lost_certificate: record.lost_certificate.clone(),
             is_pending: true,
             old_targets: BTreeSet::new(),
@@ -49,11 +60,13 @@ impl Reset {
 
     /// Returns whether the node opens the reset link in `round`, in place of the ordinary one.
     ///
-    /// A node that lacks nothing alternates, because a quorum for either link may need its vote.
+    /// While rounds fail, a node that lacks nothing alternates, because a quorum for either link may
+    /// need its vote.
     pub fn is_vote_due(&self, justified: Checkpoint, round: Round) -> bool {
-        (self.lost_certificate.as_ref())
-            .is_some_and(|lost| justified.round < lost.link.target.round)
-            || justified.round <= self.round && round.is_multiple_of(2)
+        justified.round < self.min_source_round
+            || justified.round <= self.round
+                && round > justified.round + 1
+                && round.is_multiple_of(2)
     }
 
     /// Finds which of the peers' `targets` belong to an old history that `state` lets the node resume.

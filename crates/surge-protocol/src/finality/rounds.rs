@@ -134,6 +134,23 @@ impl Rounds {
             for subject in self.list_subjects() {
                 votes.open_subject(effects, subject, committee.clone(), round_end, round_end);
             }
+            // Any node relays the votes of reset pools, some of which vote only every second round.
+            if votes
+                .peer_reset_round
+                .is_some_and(|reset_round| round <= reset_round + 2)
+                && let Some(block) = view.get_block(link.source.height)
+            {
+                let reset = CheckpointLink::create_reset(Checkpoint::from_block(block, round));
+                if let Some(committee) = get_committee(view, &reset) {
+                    votes.open_subject(
+                        effects,
+                        VoteSubject::Checkpoint(reset),
+                        committee,
+                        round_end,
+                        round_end,
+                    );
+                }
+            }
             if let Some(keys) = keys
                 && self.voter.try_record_vote(&link)
             {

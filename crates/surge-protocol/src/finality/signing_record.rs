@@ -23,7 +23,8 @@ pub struct SigningRecord {
     #[n(2)]
     pub reset_round: Option<Round>,
     /// The newest certificate that the reset gave up. The pool may have voted from its target, so it
-    /// casts only reset votes while its justified checkpoint is of an earlier round.
+    /// casts only reset votes while its justified checkpoint is of an earlier round. If the record was
+    /// missing or corrupt, that holds for every round up to the reset.
     #[n(3)]
     pub lost_certificate: Option<Box<CheckpointCertificate>>,
     /// Absent until the pool first stops between a vote and its certificate.
@@ -35,7 +36,11 @@ impl SigningRecord {
     /// Forgets the certificates and the cool-down. With `loss_round`, it also gives up every other
     /// certificate up to that round whose block the node lacks.
     pub fn reset_history(&mut self, loss_round: Option<Round>) {
-        let forgotten = self.certificates.iter().filter(|_| loss_round.is_some());
+        // Certificates from before an earlier reset do not reveal what that one forgot.
+        let unknown_round = self.reset_round.filter(|_| self.lost_certificate.is_none());
+        let forgotten = (self.certificates.iter()).filter(|certificate| {
+            loss_round.is_some() && Some(certificate.link.target.round) > unknown_round
+        });
         let newest = (forgotten.chain(self.lost_certificate.as_deref()))
             .max_by_key(|certificate| certificate.link.target.round);
         let newest_round = newest.map(|certificate| certificate.link.target.round);

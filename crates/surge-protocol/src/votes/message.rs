@@ -63,12 +63,18 @@ impl VersionedMessage for VoteSubject {
 
 impl VersionedMessage for VoteMessage {
     fn get_min_version(&self) -> ProtocolVersion {
+        self.get_subject().get_min_version()
+    }
+}
+
+impl VoteMessage {
+    pub(super) fn get_subject(&self) -> &VoteSubject {
         match self {
             Self::OwnVote { subject, .. }
             | Self::VoteRequest { subject, .. }
             | Self::Votes { subject, .. }
             | Self::CertificateRequest { subject }
-            | Self::Certificate { subject, .. } => subject.get_min_version(),
+            | Self::Certificate { subject, .. } => subject,
         }
     }
 }

@@ -86,6 +86,8 @@ pub struct VotePool {
     flood_sources: BTreeMap<(Timestamp, BlockHash), Option<PeerId>>,
     /// Own votes that are not yet durable, in ticket order.
     unwritten_votes: Vec<(WriteTicket, VoteSubject, Vote)>,
+    /// The last round in which a peer sent a message about a reset link.
+    pub(crate) peer_reset_round: Option<Round>,
     events: VecDeque<VoteEvent>,
     next_sweep_time: Timestamp,
     counters: Counters,
@@ -102,6 +104,7 @@ impl VotePool {
             certificates: BTreeMap::new(),
             flood_sources: BTreeMap::new(),
             unwritten_votes: Vec::new(),
+            peer_reset_round: None,
             events: VecDeque::new(),
             next_sweep_time: Timestamp::default(),
             counters: Counters::default(),
@@ -288,6 +291,9 @@ impl VotePool {
     pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: VoteMessage) {
         if !self.peers.contains(peer) {
             return;
+        }
+        if matches!(message.get_subject(), VoteSubject::Checkpoint(link) if link.is_reset()) {
+            self.peer_reset_round = Some(self.config.get_round(effects.now));
         }
         match message {
             VoteMessage::OwnVote { subject, vote } => {

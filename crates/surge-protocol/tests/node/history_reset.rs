@@ -34,10 +34,16 @@ pub fn reset_node() -> (Harness, Vec<Arc<AppliedBlock>>, CheckpointCertificate) 
     (harness, lost, lost_proof)
 }
 
-/// Returns the source of the first vote that is no reset vote.
-fn get_first_source(harness: &Harness) -> Checkpoint {
-    let mut links = harness.voted_links.iter();
-    links.find(|link| !link.is_reset()).unwrap().source
+/// Asserts that the node has voted, and only for the reset link of `justified`.
+fn assert_reset_votes(harness: &Harness, justified: Checkpoint) {
+    assert!(!harness.voted_links.is_empty());
+    for link in &harness.voted_links {
+        let round = link.target.round;
+        assert_eq!(
+            *link,
+            CheckpointLink::create_reset(Checkpoint { round, ..justified })
+        );
+    }
 }
 
 #[test]
@@ -45,7 +51,7 @@ fn reset_discards_the_stored_certificates_of_lost_blocks_and_keeps_the_others() 
     let (mut harness, ..) = reset_node();
     harness.run_rounds(3);
     assert!(harness.readiness.may_sign());
-    assert_eq!(harness.voted_links[0].source.height, 3);
+    assert_reset_votes(&harness, harness.disk.finalized[&3].link.target);
     assert_eq!(Vec::from_iter(harness.disk.finalized.keys()), [&3]);
     assert_eq!(harness.signing_record.find_finalized().unwrap().height, 3);
 
@@ -80,7 +86,7 @@ fn reset_node_still_confirms_the_history_if_a_peer_has_its_blocks() {
     harness.announce_tip(&lost[9]);
     harness.run_rounds(2);
     assert_eq!(harness.view.confirmed.hash, lost[7].hash);
-    assert_eq!(get_first_source(&harness), lost_proof.link.target);
+    assert_reset_votes(&harness, lost_proof.link.target);
 }
 
 #[test]
@@ -98,7 +104,7 @@ fn reset_node_votes_from_a_stored_finalized_block_whose_proof_has_a_lost_target(
     let tip = ChainPoint::from(harness.disk.headers.last().unwrap());
     harness.restart_node(true, tip);
     harness.run_rounds(3);
-    assert_eq!(get_first_source(&harness), link.source);
+    assert_reset_votes(&harness, link.source);
     assert_eq!(harness.view.confirmed.height, 3);
 }
 
@@ -291,4 +297,47 @@ fn nomination_of_the_returning_history_starts_no_cool_down() {
     harness.announce_tip(&lost[4]);
     assert_eq!(harness.view.confirmed.hash, lost[2].hash);
     assert_eq!(harness.signing_record.cool_down_end_round, 0);
+}
+
+#[test]
+fn pool_that_is_reset_without_a_readable_record_casts_no_ordinary_vote() {
+    let (mut harness, blocks) = create_confirmed_chain();
+    harness.signing_record = SigningRecord::default();
+    // The second reset finds the certificates that the node has copied from its old disk.
+    for _ in 0..2 {
+        let round = run_until_next_round(&mut harness);
+        harness.signing_record.reset_history(Some(round));
+        harness.voted_links.clear();
+        harness.restart_node(true, ChainPoint::from(&*blocks[4]));
+        harness.run_rounds(4);
+        assert_reset_votes(&harness, harness.disk.finalized[&3].link.target);
+    }
+}
+
+#[test]
+fn reset_with_a_clock_that_is_ahead_does_not_stop_finalization() {
+    for has_record in [true, false] {
+        let (mut harness, blocks) = create_confirmed_chain();
+        let round = run_until_next_round(&mut harness);
+        harness.signing_record.certificates.retain(|_| has_record);
+        harness.signing_record.reset_history(Some(round + 1_000));
+        harness.restart_node(true, ChainPoint::from(&*blocks[4]));
+        harness.run_rounds(3);
+        for _ in 0..3 {
+            assert!(certify_last_vote(&mut harness).is_finalizing());
+        }
+    }
+}
+
+#[test]
+fn node_that_was_not_reset_collects_reset_votes_and_casts_none() {
+    let (mut harness, blocks) = create_confirmed_chain();
+    for _ in 0..2 {
+        let round = run_until_next_round(&mut harness);
+        let link = CheckpointLink::create_reset(Checkpoint::from_block(&blocks[2], round));
+        harness.send_checkpoint_vote(0, link);
+        harness.send_checkpoint_vote(1, link);
+    }
+    assert!(harness.disk.justified.unwrap().link.is_reset());
+    assert!(!harness.voted_links.iter().any(CheckpointLink::is_reset));
 }

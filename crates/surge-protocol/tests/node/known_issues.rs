@@ -163,3 +163,47 @@ fn node_catches_up_from_pruned_peers_across_two_epoch_boundaries() {
         "the node has not caught up after 30 rounds"
     );
 }
+
+#[test]
+#[should_panic(expected = "the pool left a block that its vote may have justified")]
+fn reset_pool_of_version_1_does_not_return_after_it_voted_for_a_new_block() {
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.consensus.confirmation_depth = 2;
+        genesis.parameters.protocol_version = surge_ledger::ProtocolVersion::V1;
+    });
+    let genesis = harness.get_tip();
+    harness.run_rounds(3);
+    let lost = harness.create_fork(&genesis, 5);
+    let round = harness.network.config.get_round(harness.now);
+    let lost_proof = create_proof(&harness.network, &lost[2], round - 1, 2);
+    harness.signing_record.reset_history(Some(round));
+    harness.restart_node(false, ChainPoint::from(&*genesis));
+    let fork = harness.create_fork(&genesis, 8);
+    harness.announce_tip(&fork[7]);
+    harness.run_rounds(2);
+    assert!(certify_last_vote(&mut harness).target.height > 0);
+
+    harness.restart_node(true, ChainPoint::from(&*lost[4]));
+    harness.send_message(create_status(Some(lost_proof)));
+    harness.run_rounds(5);
+    assert!(
+        harness.view.confirmed.height == 0,
+        "the pool left a block that its vote may have justified"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the pool voted from an older source")]
+fn pool_without_disk_and_signing_record_casts_no_surrounding_vote() {
+    let (mut harness, _) = create_confirmed_chain();
+    harness.run_rounds(1);
+    harness.signing_record = SigningRecord::default();
+    harness.restart_node(false, ChainPoint::from(&*harness.network.genesis_block));
+    harness.run_rounds(3);
+    assert!(
+        harness
+            .voted_links
+            .is_sorted_by_key(|link| link.source.round),
+        "the pool voted from an older source"
+    );
+}
