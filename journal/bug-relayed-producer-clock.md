@@ -16,9 +16,12 @@ producers with one shared relay, and a correct pool of 45% with one of 30%. The 
 **Ties.** A pool with more stake than all its peers, and a producer that shared its wrong clock with half of its relays, still signed for that time. Reports alone cannot tell those from the two
 cases that the second tester broke. The chain can: to a clock that is far ahead, the newest block seems old, and correct peers have that block's time. If it seems 24 block intervals old, and a relay or a sampled peer
 has about its time, the pool's own stake does not count and a tie stops it. Any recent block ends that, and half of all stake never yields so. A step also needs a sampled peer, or
-as much agreeing stake as the pool's own, to take effect within a minute.
+a tenth of the pool's own stake, to take effect within a minute.
 
-**Limits.** A pool still signs with a wrong clock that half of all stake shares, that no sampled peer contradicts, or that in a tie is under 24 block intervals (a minute) ahead. After an outage of the whole network, a
+A third tester, a model, found that the exception for half of the stake missed pools behind relays, so one stale relay stopped a pool of 80% after an outage. Small networks also have no sampled peer after a restart. Over a
+quarter of all stake now replaces one, and a step, which first needed as much stake as the pool's own, needs a tenth.
+
+**Limits.** A pool still signs with a wrong clock that half of all stake shares, that neither a sampled peer nor a quarter of the stake contradicts, or that in a tie is under 24 block intervals (a minute) ahead. After an outage of the whole network, a
 peer that reports the time of the last block can stop a pool in such a tie, until any other pool forges.
 
 **Cost.** A producer with a correct clock signs nothing while most of its relays have a wrong one. A pool that did sign for a future slot, because no

@@ -47,6 +47,15 @@ impl CrashExemption {
         self.min_round = end_round;
     }
 
+    /// Ends the exemption for good if its certificate arrived before `min_slot`, and it is not active.
+    ///
+    /// Old blocks that arrive later would hide the loss, and discard the honest ones forged since.
+    pub fn revoke_if_inactive(&mut self, min_slot: Slot, get_height: impl FnOnce(Slot) -> Height) {
+        if self.min_height.is_some_and(|(slot, _)| slot < min_slot) && !self.is_active(get_height) {
+            self.min_height = None;
+        }
+    }
+
     /// Returns whether the cool-down is suspended. `get_height` returns the height that the
     /// selected chain had in a slot.
     pub fn is_active(&self, get_height: impl FnOnce(Slot) -> Height) -> bool {

@@ -70,6 +70,8 @@ struct Comparison {
 pub(crate) struct StalledChain {
     pub tip_time: Timestamp,
     pub total_stake: Coin,
+    /// The stake of this node's pool, also behind relays.
+    pub pool_stake: Coin,
 }
 
 impl StalledChain {
@@ -208,12 +210,16 @@ impl Clock {
         // one. Reports alone cannot cause that, because any recent block refutes them.
         self.is_outvoted |= stalled_chain.is_some_and(|chain| {
             comparison.disagreeing_stake >= comparison.agreeing_stake
-                && comparison.agreeing_stake.saturating_add(own_stake) < chain.total_stake / 2
+                && comparison.agreeing_stake.saturating_add(chain.pool_stake)
+                    < chain.total_stake / 2
                 && self
                     .iter_peers_near(chain.tip_time)
                     .map(get_weight)
                     .any(|weight| {
-                        is_behind_relays || weight.is_sampled && !comparison.has_sampled_support
+                        is_behind_relays
+                            || (weight.is_sampled
+                                || comparison.disagreeing_stake > chain.total_stake / 4)
+                                && !comparison.has_sampled_support
                     })
         });
         let Some(stepped_at) = self.stepped_at else {
@@ -227,7 +233,7 @@ impl Clock {
             .agreeing_stake
             .saturating_sub(comparison.unknown_stake)
             > comparison.disagreeing_stake
-            && (comparison.has_sampled_agreement || comparison.agreeing_stake >= own_stake);
+            && (comparison.has_sampled_agreement || comparison.agreeing_stake >= own_stake / 10);
         let is_return = self
             .original_offset_us
             .is_some_and(|offset_us| (self.wall_offset_us - offset_us).abs() <= MAX_OFFSET_US);

@@ -15,6 +15,7 @@ struct Fixture {
     start_offset_ms: i64,
     /// The true age of the chain's tip.
     tip_age_ms: i64,
+    total_stake: Coin,
     /// The weight and the clock offset in milliseconds of each peer.
     peers: Vec<(PeerWeight, i64)>,
     is_restart_requested: bool,
@@ -44,6 +45,7 @@ impl Fixture {
             true_time,
             start_offset_ms,
             tip_age_ms: 0,
+            total_stake: 100,
             peers: peers.collect(),
             is_restart_requested: false,
         }
@@ -74,7 +76,8 @@ impl Fixture {
             }
             let chain = StalledChain {
                 tip_time: shift_time(self.true_time, -self.tip_age_ms),
-                total_stake: 100,
+                total_stake: self.total_stake,
+                pool_stake: OWN_STAKE,
             };
             let stalled_chain = (now > chain.tip_time + Duration::from_secs(60)).then_some(chain);
             self.clock
@@ -281,4 +284,24 @@ fn half_of_the_stake_resumes_a_stalled_chain_whatever_a_sampled_peer_reports() {
     fixture.tip_age_ms = HOUR_MS;
     fixture.run_for(20, 0);
     assert_eq!(fixture.clock.find_problem(), None);
+}
+
+#[test]
+fn majority_pool_behind_relays_resumes_a_stalled_chain_despite_one_stale_relay() {
+    let mut fixture = Fixture::new(0, &[(15, false, -HOUR_MS), (15, false, 0)]);
+    (fixture.own_stake, fixture.total_stake, fixture.tip_age_ms) = (None, 40, HOUR_MS);
+    fixture.run_for(20, 0);
+    assert_eq!(fixture.clock.find_problem(), None);
+}
+
+#[test]
+fn unsampled_peers_with_much_stake_stop_a_larger_pool_and_confirm_its_correction() {
+    let peers = [(14, false, 0); 2];
+    let mut fixture = Fixture::new(HOUR_MS, &peers);
+    fixture.run_for(5, HOUR_MS);
+    assert_eq!(
+        fixture.clock.find_problem(),
+        Some(Problem::ClockDisagreement)
+    );
+    assert_eq!(Fixture::new(-HOUR_MS, &peers).run_for(5, 0), 0);
 }

@@ -16,11 +16,11 @@ mod rounds;
 mod signing_record;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::{mem, sync::Arc};
+use std::sync::Arc;
 
 use surge_consensus::{
-    BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee, Height,
-    PoolKeys, Timestamp,
+    BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee,
+    CrashExemption, Height, PoolKeys, Timestamp,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{PoolId, Slot};
@@ -57,8 +57,8 @@ pub struct Finality {
     /// before it.
     recorded: Vec<CheckpointCertificate>,
     record_state: RecordState,
-    /// Whether the signing record lacks the crash that preceded this start.
-    has_unrecorded_crash: bool,
+    /// The exemption that the signing record has.
+    recorded_exemption: CrashExemption,
     reset: Option<Reset>,
     /// The blocks of waiting certificates that are linked to the required ones. `None` once those
     /// are confirmed.
@@ -123,7 +123,7 @@ impl Finality {
                 .record_crash(config.get_round(config.get_slot_start(slot)), stored_round);
         }
         Self {
-            has_unrecorded_crash: crash_exemption != record.crash_exemption.unwrap_or_default(),
+            recorded_exemption: record.crash_exemption.unwrap_or_default(),
             rounds: Rounds::new(
                 config.clone(),
                 signing_floor,
@@ -256,6 +256,7 @@ impl Finality {
 
     fn write_proofs(&mut self, effects: &mut Effects, proofs: Proofs, records: Vec<Record>) {
         let recorded = proofs.clone().with_certificates(&self.recorded);
+        self.recorded_exemption = self.rounds.crash_exemption;
         effects.emit(Output::WriteSigningRecord(SigningRecord {
             certificates: recorded.list_certificates(),
             cool_down_end_round: self.rounds.cool_down_end_round,
@@ -305,7 +306,7 @@ impl Finality {
         keys: Option<&PoolKeys>,
     ) {
         self.rewrite_stale_record(effects, view);
-        if mem::take(&mut self.has_unrecorded_crash) {
+        if self.recorded_exemption != self.rounds.crash_exemption {
             self.write_proofs(effects, self.newest_proofs().clone(), Vec::new());
         }
         // A vote is sent only after all earlier writes, so it may share the sync of its source's

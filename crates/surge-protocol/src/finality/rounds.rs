@@ -21,6 +21,9 @@ use crate::{ChainView, Effects};
 /// from the tip would split the vote whenever a block is in transit at the start of a round.
 const CUTOFF_DELTA_COUNT: u64 = 2;
 
+/// The mean block intervals in which a pool must fetch the blocks that a [`CrashExemption`] needs.
+const EXEMPTION_INTERVAL_COUNT: u64 = 8;
+
 #[derive(Debug)]
 pub(super) struct Rounds {
     config: Arc<ChainConfig>,
@@ -86,6 +89,13 @@ impl Rounds {
         let state = &proofs.state;
         if keys.is_some() {
             self.departures.finish_replay();
+            let timeout_slots = EXEMPTION_INTERVAL_COUNT * self.config.consensus.slots_per_block;
+            self.crash_exemption.revoke_if_inactive(
+                self.config
+                    .get_slot(effects.now)
+                    .saturating_sub(timeout_slots),
+                |slot| find_height_in_slot(view, unexecuted_slots, slot),
+            );
         }
         (self.departures).record_tip_height(view.tip().height + unexecuted_slots.len() as Height);
         let majority = self.count_votes(state, view, votes);
@@ -195,7 +205,8 @@ impl Rounds {
             self.cool_down_end_round = round + round_count;
             self.crash_exemption.record_cool_down(
                 link.target.round,
-                self.cool_down_end_round,
+                // An adversary that halves the chain's growth doubles the cool-down.
+                self.cool_down_end_round + round_count,
                 self.config.get_slot(now),
                 self.departures.get_tip_height(view),
             );
@@ -307,11 +318,7 @@ impl Rounds {
         let round_slot = config.get_slot(config.get_round_start(round));
         let cutoff_slot =
             round_slot.saturating_sub(CUTOFF_DELTA_COUNT * config.consensus.delta_slots);
-        let slots = (view.unconfirmed.iter().map(|block| &block.slot)).chain(unexecuted_slots);
-        let get_height = |max_slot| {
-            view.confirmed.height
-                + slots.clone().filter(|&&slot| slot <= max_slot).count() as Height
-        };
+        let get_height = |slot| find_height_in_slot(view, unexecuted_slots, slot);
         let cutoff_height = get_height(cutoff_slot);
         let blocks = iter::once(&view.confirmed).chain(&view.unconfirmed).rev();
         let chain = blocks.map(|block| Checkpoint::from_block(block, round));
@@ -332,6 +339,12 @@ impl Rounds {
             && !self.crash_exemption.is_active(get_height);
         Some((link, is_in_cool_down))
     }
+}
+
+/// Returns the height of the newest adopted block up to `max_slot`, and at least the confirmed one.
+fn find_height_in_slot(view: &ChainView, unexecuted_slots: &[Slot], max_slot: Slot) -> Height {
+    let slots = (view.unconfirmed.iter().map(|block| &block.slot)).chain(unexecuted_slots);
+    view.confirmed.height + slots.filter(|&&slot| slot <= max_slot).count() as Height
 }
 
 fn omit_nominee(link: CheckpointLink) -> CheckpointLink {

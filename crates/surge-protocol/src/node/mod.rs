@@ -190,6 +190,7 @@ impl Node {
             (self.config.get_slot(effects.now) > stall_slot).then(|| StalledChain {
                 tip_time: self.config.get_slot_start(tip_slot),
                 total_stake: stake.total_stake(),
+                pool_stake: own_pool.map_or(0, |pool| pool.stake),
             });
         self.clock
             .handle_tick(effects, own_stake, stalled_chain, |peer| {

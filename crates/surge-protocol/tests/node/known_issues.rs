@@ -170,6 +170,8 @@ fn reset_pool_of_version_1_does_not_return_after_it_voted_for_a_new_block() {
     let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
         genesis.consensus.confirmation_depth = 2;
         genesis.parameters.protocol_version = surge_ledger::ProtocolVersion::V1;
+        genesis.parameters.ledger.execution = None;
+        genesis.parameters.work = None;
     });
     let genesis = harness.get_tip();
     harness.run_rounds(3);

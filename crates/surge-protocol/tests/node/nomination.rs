@@ -286,3 +286,20 @@ fn crash_exempts_no_reversal_that_shortens_the_chain_by_more_than_the_limit() {
         );
     }
 }
+
+#[test]
+fn old_blocks_that_arrive_late_do_not_restore_a_crash_exemption() {
+    for (delay_ms, is_exempt) in [(0, true), (60_000, false)] {
+        let (mut harness, blocks, link) = vote_for_first_nominee();
+        harness.restart_node(true, ChainPoint::from(&*blocks[20]));
+        let withheld = harness.create_fork(&blocks[20], 10);
+        let fork = harness.create_fork(&harness.network.genesis_block.clone(), 60);
+        harness.announce_tip(&fork[59]);
+        let certificate = certify_link(&harness.network, link, 0..4);
+        harness.send_message(create_status(Some(certificate)));
+        harness.run_for_ms(delay_ms);
+        harness.announce_tip(&withheld[9]);
+        assert_eq!(harness.get_tip().hash, withheld[9].hash);
+        assert_eq!(certify_last_vote(&mut harness).nominee.is_some(), is_exempt);
+    }
+}
