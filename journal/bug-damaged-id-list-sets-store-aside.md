@@ -10,7 +10,8 @@ the store as corrupt too. The same held for spent outputs and old stake snapshot
 
 **Fix.** All three may be dropped, and their damage marks nothing. A missing list of a block outside the history gap is
 rebuilt from the block's objects, or else from the transaction index, which is its inverse. The next sync stores it.
-A stake snapshot that is in use is still required at each opening.
+A stake snapshot that is in use is still required at each opening. A second tester, a model, found that such a list also
+failed every backup. A backup now omits a damaged list or record of spent outputs; any other damaged value still fails it.
 
 **Cost.** For a pruned block, the query that finds the damage scans the whole transaction index once. That was not timed.
 A list of under 1 KiB is stored in a table, whose damage still sets the store aside.

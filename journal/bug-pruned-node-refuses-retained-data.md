@@ -17,7 +17,9 @@ The lookups run in the pruning task, not in the confirmation's write, so that vo
 
 **Limits.** The spent outputs are missing for blocks that were confirmed without pruning or by an earlier release, or in the last
 5 s before a crash (expected failure `a_crash_keeps_the_spent_outputs_of_the_newest_confirmed_block`). The first two have no
-local fix, because the bytes are gone. The third needs the lookups before the runs advance, which was not tried.
+local fix, because the bytes are gone. The third needs the lookups before the runs advance, which was not tried. A reviewing tester, a model,
+found that an output that the skipped blocks of one snapshot both create and spend is missing too. There was no time for that (expected
+failure `a_pruned_node_keeps_an_output_that_one_snapshot_created_and_spent`).
 
 The metadata of a mint that an earlier release indexed and pruned is in no record of the node: the transaction's id is only a
 hash of it. Fetching that block from an unpruned peer, and rewriting its postings, was not tried.

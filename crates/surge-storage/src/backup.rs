@@ -112,7 +112,9 @@ impl Database {
                 writer.create_reader().require_complete_history(),
                 version,
                 eb_files,
-                tables.engine.start_detached_scan(tables.all()),
+                tables
+                    .engine
+                    .start_detached_scan(tables.all(), Tables::is_derived),
             ))
         })?;
         if !allows_incomplete {

@@ -386,7 +386,8 @@ impl HistoryIndex {
 
     pub(crate) fn start_scan(&self) -> DetachedScan {
         let _guard = self.commit_lock.lock();
-        self.engine.start_detached_scan([&self.keyspace])
+        self.engine
+            .start_detached_scan([&self.keyspace], |_, _| false)
     }
 
     /// Inserts an entry that [`Self::start_scan`] returned.

@@ -260,17 +260,23 @@ impl Tables {
     /// values that a [`Reader`](crate::Reader) rebuilds or can do without.
     pub fn repair_compaction(store_path: &Path) -> Result<()> {
         repair_compaction(&store_path.join("tables"), |name, key| {
-            let prefixes = [
-                Prefix::TransactionIds,
-                Prefix::SpentOutputs,
-                Prefix::SkippedSpentOutputs,
-                Prefix::Stake,
-            ];
-            let has_prefix = prefixes
-                .iter()
-                .any(|prefix| key.starts_with(&prefix.to_key()));
-            name == "objects" && (has_prefix || codec::decode::<ObjectKey>(key).is_ok())
+            let is_snapshot = key.starts_with(&Prefix::Stake.to_key());
+            Self::is_derived(name, key)
+                || (name == "objects" && (is_snapshot || codec::decode::<ObjectKey>(key).is_ok()))
         })
+    }
+
+    /// Returns whether a store without the value of `key` in the keyspace `name` has the whole chain.
+    pub fn is_derived(name: &str, key: &[u8]) -> bool {
+        let prefixes = [
+            Prefix::TransactionIds,
+            Prefix::SpentOutputs,
+            Prefix::SkippedSpentOutputs,
+        ];
+        name == "objects"
+            && prefixes
+                .iter()
+                .any(|prefix| key.starts_with(&prefix.to_key()))
     }
 
     pub fn open(store_path: &Path) -> Result<Self> {

@@ -12,6 +12,7 @@ use lsm_tree::Guard;
 use parking_lot::Mutex;
 
 use super::Engine;
+use super::repair::IsReplaceable;
 use crate::error::{Result, StorageError};
 
 /// The index of a keyspace, a key and its value.
@@ -49,20 +50,32 @@ impl Drop for ScanRegistry {
 }
 
 impl Engine {
-    /// Starts a scan of the current entries of `keyspaces`, in their order.
+    /// Starts a scan of the current entries of `keyspaces`, in their order. It skips a damaged value
+    /// for which `is_replaceable` holds.
     pub fn start_detached_scan<'a>(
         &self,
         keyspaces: impl IntoIterator<Item = &'a Keyspace>,
+        is_replaceable: IsReplaceable,
     ) -> DetachedScan {
         let snapshot = self.snapshot();
         let scans = keyspaces.into_iter().enumerate().map(|(index, keyspace)| {
-            keyspace
-                .tree
-                .iter(snapshot.seqno(), None)
-                .map(move |entry| {
-                    let (key, value) = entry.into_inner().map_err(fjall::Error::from)?;
-                    Ok((index, key, value))
-                })
+            let name = keyspace.name().clone();
+            let entries = keyspace.tree.iter(snapshot.seqno(), None);
+            entries.filter_map(move |entry| {
+                let may_skip = std::cell::Cell::new(false);
+                let result = entry.into_inner_if(|key| {
+                    may_skip.set(is_replaceable(&name, key));
+                    true
+                });
+                match result.map_err(|error| StorageError::from(fjall::Error::from(error))) {
+                    Ok((key, value)) => Some(Ok((index, key, value?))),
+                    Err(StorageError::Corrupt(cause)) if may_skip.get() => {
+                        tracing::warn!(cause, "skipping a damaged, replaceable value");
+                        None
+                    }
+                    Err(error) => Some(Err(error)),
+                }
+            })
         });
         let entries = Vec::from_iter(scans).into_iter().flatten();
         let entries: Arc<SharedEntries> = Arc::new(Mutex::new(Some(Box::new(entries))));

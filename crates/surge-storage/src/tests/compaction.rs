@@ -140,6 +140,15 @@ fn damaged_list_of_ids_is_rebuilt() {
         let path = get_objects_path(&fixture);
         damage_content(&path.join("blobs"), &codec::encode(&ids));
         fixture.restart();
+        let (mut backup, directory) = (Vec::new(), TempDir::new().unwrap());
+        fixture
+            .database
+            .write_backup(&mut backup, || Ok(None))
+            .unwrap();
+        crate::restore_backup(&backup[..], directory.path(), &fixture.network.config).unwrap();
+        let (restored, _) = open_database(&fixture.network, directory.path());
+        let actual = restored.read().unwrap().get_transaction_ids(2);
+        assert_eq!(actual.unwrap().as_ref(), Some(&ids));
         if is_compacted {
             std::fs::File::create(path.join("repair")).unwrap();
             fail_repeatedly(&fixture).unwrap();
