@@ -25,11 +25,11 @@ each round with a crash, nor more than 192. Removing the cool-down, the exemptio
 Both scenarios `attacks/withhold-checkpoints-*` kept every promise (simulated, seed 1, 10 and 5 nodes). Their deepest rollbacks were 21 blocks at 30% and 323 at 40%. Neither has a crash.
 The tester's script passed once with and once without its trigger.
 
-**Review.** A tester, a model, showed that old blocks that are released late satisfy the limit of 32, although they discard the honest blocks forged since. The exemption now ends for good unless the chain meets
+**Review.** A tester, a model, showed that old blocks that are released late satisfy the limit of 32, although they discard the honest blocks forged since. The exemption now ends for good unless the chain has the nominee and meets
 the limit within 8 block intervals (`old_blocks_that_arrive_late_do_not_restore_a_crash_exemption`). Honest pools gain about 4 blocks in that time, which the model omits: 200 in all still gives 42.2%. Exemptions are now
 twice the mean time of a cool-down apart, because an attack halves the chain's growth.
 
-**Still open.** The cool-down stays if the return costs 33 to 128 blocks, or if a partition or a pause, and no crash, keeps the certificate from over 25% of stake. A pool that is cut off receives the same
+**Still open.** The cool-down stays if the fork leads by over 32 blocks, or if a partition or a pause, and no crash, keeps the certificate from over 25% of stake. A pool that is cut off receives the same
 messages at the same times as the victim of a withholder, so any rule that spares it also lowers the bound for an adversary that needs no crash.
 `pool_that_a_partition_cut_off_from_a_certificate_nominates_again` is an expected failure.
 

@@ -50,8 +50,16 @@ impl CrashExemption {
     /// Ends the exemption for good if its certificate arrived before `min_slot`, and it is not active.
     ///
     /// Old blocks that arrive later would hide the loss, and discard the honest ones forged since.
-    pub fn revoke_if_inactive(&mut self, min_slot: Slot, get_height: impl FnOnce(Slot) -> Height) {
-        if self.min_height.is_some_and(|(slot, _)| slot < min_slot) && !self.is_active(get_height) {
+    /// Without `has_nominee`, the chain has not returned yet, which can still cost the whole weight.
+    pub fn revoke_if_inactive(
+        &mut self,
+        min_slot: Slot,
+        has_nominee: bool,
+        get_height: impl FnOnce(Slot) -> Height,
+    ) {
+        if self.min_height.is_some_and(|(slot, _)| slot < min_slot)
+            && !(has_nominee && self.is_active(get_height))
+        {
             self.min_height = None;
         }
     }

@@ -94,6 +94,7 @@ impl Rounds {
                 self.config
                     .get_slot(effects.now)
                     .saturating_sub(timeout_slots),
+                proofs.has_nominee_in(view),
                 |slot| find_height_in_slot(view, unexecuted_slots, slot),
             );
         }

@@ -303,3 +303,24 @@ fn old_blocks_that_arrive_late_do_not_restore_a_crash_exemption() {
         assert_eq!(certify_last_vote(&mut harness).nominee.is_some(), is_exempt);
     }
 }
+
+#[test]
+fn crash_exempts_no_return_that_comes_long_after_the_certificate() {
+    let (mut harness, blocks, link) = vote_for_first_nominee();
+    harness.restart_node(true, ChainPoint::from(&*blocks[20]));
+    let withheld = harness.create_fork(&blocks[20], 100);
+    let fork = harness.create_fork(&harness.network.genesis_block.clone(), 22 + NOMINEE_WEIGHT);
+    for batch in fork.chunks(25) {
+        harness.announce_tip(batch.last().unwrap());
+    }
+    let certificate = certify_link(&harness.network, link, 0..4);
+    harness.send_message(create_status(Some(certificate)));
+    let extension = harness.create_fork(fork.last().unwrap(), 25);
+    harness.announce_tip(&extension[24]);
+    assert_eq!(harness.get_tip().hash, extension[24].hash);
+    for batch in withheld.chunks(25) {
+        harness.announce_tip(batch.last().unwrap());
+    }
+    assert_eq!(harness.get_tip().hash, withheld[99].hash);
+    assert_eq!(certify_last_vote(&mut harness).nominee, None);
+}
