@@ -2,9 +2,14 @@
 //!
 //! A node never downloads or verifies its own bundles, so only its peers can tell it their wait.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use minicbor::{CborLen, Decode, Encode};
+use surge_consensus::StakeDistribution;
+use surge_crypto::ed25519;
 use surge_ledger::{Coin, ProtocolVersion};
 
 use super::{MempoolMessage, fees::FeeLevel, lane::TARGET_WAIT};
@@ -57,6 +62,7 @@ struct PeerState {
     report: WaitReport,
     has_stake: bool,
     is_outbound: bool,
+    identity: Option<ed25519::PublicKey>,
 }
 
 #[derive(Debug, Default)]
@@ -65,6 +71,8 @@ pub(super) struct WaitReports {
     /// Cached, because each submission reads them.
     median_drain_wait: Duration,
     is_quorum_slow: bool,
+    /// Whether the peers that report a shortage are pools with over a quarter of all stake.
+    has_slow_stake: bool,
     median_ordinary_level: FeeLevel,
     median_floor_surplus: Coin,
     /// The peers whose version sends reports.
@@ -74,7 +82,8 @@ pub(super) struct WaitReports {
 impl WaitReports {
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
         if info.protocol_version >= ProtocolVersion::V3 {
-            self.peers.entry(peer).or_default().is_outbound = info.is_outbound;
+            let state = self.peers.entry(peer).or_default();
+            (state.is_outbound, state.identity) = (info.is_outbound, Some(info.identity));
             if self.own != WaitReport::default() {
                 effects.send(peer, Priority::Vote, MempoolMessage::Waits(self.own));
             }
@@ -97,6 +106,16 @@ impl WaitReports {
         }
     }
 
+    /// Sums the stake of the slow peers. Relays do not count, so that no stake counts twice.
+    pub fn update_slow_stake(&mut self, stake: &StakeDistribution) {
+        let slow_peers = self.peers.values().filter(|state| state.report.is_slow);
+        let identities = BTreeSet::from_iter(slow_peers.filter_map(|state| state.identity));
+        let pools = identities
+            .iter()
+            .filter_map(|identity| stake.find_by_node_key(identity));
+        self.has_slow_stake = pools.map(|pool| pool.stake).sum::<Coin>() > stake.total_stake() / 4;
+    }
+
     /// Sets this node's waits, and reports a change to its peers.
     pub fn set_own_load(
         &mut self,
@@ -115,7 +134,8 @@ impl WaitReports {
         let sample_count = self.count_dialed_peers(|_| true);
         let slow_count = self.count_dialed_peers(|report| report.is_slow) + usize::from(is_slow);
         let witness_count = self.count_dialed_peers(|report| report.has_slow_peers);
-        self.is_quorum_slow = is_slow || witness_count >= sample_count.div_ceil(2).max(2);
+        self.is_quorum_slow =
+            is_slow || self.has_slow_stake || witness_count >= sample_count.div_ceil(2).max(2);
         let report = WaitReport {
             is_slow,
             has_slow_peers: 4 * slow_count > sample_count + 1,
@@ -166,7 +186,8 @@ impl WaitReports {
     /// Returns whether this node, or about a quarter of all stake, is short of CPU time.
     ///
     /// Any pool can dial any node, so only the peers that a node has dialed are a fair sample. One
-    /// sample is too small, so the majority of those peers' own samples decides.
+    /// sample is too small, so the majority of those peers' own samples decides. A small network
+    /// has too few of them, but there the slow peers' own stake is proof.
     pub fn is_quorum_slow(&self) -> bool {
         self.is_quorum_slow
     }
@@ -211,5 +232,42 @@ impl WaitReports {
         let mut values = Vec::from_iter(self.iter_reports().map(get_value));
         values.sort_unstable();
         values[values.len() * percent / 100]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surge_consensus::{ChainRule, testing::TestNetwork};
+
+    use super::*;
+    use crate::testing::{create_effects, create_peer_info};
+
+    #[test]
+    fn inbound_pools_make_the_quorum_slow_only_with_over_a_quarter_of_the_stake() {
+        let network = TestNetwork::new(ChainRule::Pipelined, &[1_000; 4]);
+        let mut effects = create_effects(&network.config, network.config.start_time, [0; 32]);
+        let (mut reports, level) = (WaitReports::default(), FeeLevel::default());
+        for (peer, pool_index, expected) in [(0, 0, false), (1, 0, false), (2, 1, true)] {
+            let identity = network.pools[pool_index].keys.node_key.public_key();
+            let info = create_peer_info(identity, false, Duration::ZERO);
+            reports.add_peer(&mut effects, PeerId(peer), &info);
+            reports.update_peer_stakes(|_| true);
+            reports.handle_report(
+                PeerId(peer),
+                WaitReport {
+                    is_slow: true,
+                    ..WaitReport::default()
+                },
+            );
+            reports.update_slow_stake(&network.genesis_block.praos.context().stake);
+            reports.set_own_load(
+                &mut effects,
+                HostLoad::default(),
+                Duration::ZERO,
+                level,
+                level,
+            );
+            assert_eq!(reports.is_quorum_slow(), expected, "after peer {peer}");
+        }
     }
 }

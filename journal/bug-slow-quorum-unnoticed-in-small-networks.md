@@ -1,0 +1,24 @@
+# In a small network, producers did not notice that the quorum was slow
+
+**Found by** `surge check-seeds`, seeds 1700 and 2172. All figures are simulated.
+
+**Symptom.** While the quorum needed a pool with 0.01 cores, less than a tenth of the capacity landed.
+
+**Cause.** A node took the quorum for slow only if at least two peers that it had dialed said so. Among four pools, some have dialed fewer than two.
+They kept announcing EBs that the slow pool could not validate in time, and bypassing those that it was validating.
+
+**Fix.** The quorum is also slow if the peers that report a shortage are pools with over a quarter of all stake. Those could prevent every certificate
+anyway, so a lie gains nothing.
+
+| Case, under 16 leader schedules | Failed before | With any slow pool among the peers as the trigger |
+|---|---:|---:|
+| Seed 2172 | 3 | 0 |
+| Seed 1700 | 12 | 11 |
+
+**Cost.** In a small network, every node now reduces its EBs and its release as soon as over a quarter of the stake is short of CPU time.
+
+**What remains.** Seed 1700, so the guess that it shares this cause was wrong. Three of its five nodes have 0.01 cores, and two of those are wiped. With every producer
+informed, 340 to 590 kB landed in the failing minutes. [A backoff of the EB size](randomized-seeds.md#a-backoff-of-the-eb-size) did not help either. What limits it is not known.
+
+**Tests.** `inbound_pools_make_the_quorum_slow_only_with_over_a_quarter_of_the_stake`.
+`transactions_land_while_the_quorum_needs_a_pool_with_a_hundredth_of_a_core` is expected to fail.
