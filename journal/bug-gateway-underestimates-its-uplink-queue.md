@@ -21,9 +21,14 @@ The small form of the second scenario had another cause. Only served replies cou
 | Every sent message counts toward the queue | The estimate follows the transport's figure. No refusals |
 | Refused requests count toward a loan | The relay converges in 40 and 48 s in two seeds. The attackers get their loan too: no refusals in three seeds, but waits of a minute |
 | After a loan, peers without stake get a fifth of the uplink in total, not a twentieth more | Not measured by itself |
+| That fifth also carries their bodies and manifests | In a longer run on 2 Mb/s, the relay's execution lag fell from over 37 s to at most 5 s |
+
+With the first three, seed 310 of the whole first scenario refuses nothing, with a p99 of 30.3 s. But the relay of the second still fell behind, for 166 s, so the guess
+that both had one cause was wrong. While the gateway drained its backlog, only write sets had priority. The relay cannot request one without the manifest, and those were refused.
 
 **Cost.** A saturated node refuses requests and slows its release sooner. Each sent message's length is computed once more.
 
 **What remains.** Any peer can still start a loan. The small form leaves its gateway under a tenth of the uplink, so its wait grows while the attackers keep their fifth, and it ends close to a refusal.
 
 **Tests.** `peers_without_stake_cannot_make_a_gateway_refuse_the_surge` and `relay_converges_behind_a_saturated_gateway` were expected failures.
+`relay_follows_the_chain_while_its_gateway_drains_the_backlog_of_a_loan` has the longer run.

@@ -17,7 +17,7 @@ anyway, so a lie gains nothing.
 
 **Cost.** In a small network, every node now reduces its EBs and its release as soon as over a quarter of the stake is short of CPU time.
 
-**What remains.** Seed 1700, so the guess that it shares this cause was wrong. Three of its five nodes have 0.01 cores, and two of those are wiped. With every producer
+**What remains.** The case of seed 1700, although that seed passes under the leader schedule of protocol version 4. The guess that it has the same cause was wrong. Three of its five nodes have 0.01 cores, and two of those are wiped. With every producer
 informed, 340 to 590 kB landed in the failing minutes. [A backoff of the EB size](randomized-seeds.md#a-backoff-of-the-eb-size) did not help either. What limits it is not known.
 
 **Tests.** `inbound_pools_make_the_quorum_slow_only_with_over_a_quarter_of_the_stake`.

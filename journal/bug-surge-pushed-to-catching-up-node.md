@@ -15,4 +15,5 @@ push it no bundles. If no other peer is left, they offer the bundle instead. The
 **Cost.** Two small messages per peer and catch-up. Peers of earlier releases still push. A node that catches up relays no new bundles.
 
 **Test.** `paused_pool_converges_although_the_surge_enters_at_all_its_peers` was an expected failure. Its first seed had not converged after 70 s,
-and converges in 41 s with this change alone (simulated).
+and converges in 41 s with this change alone (simulated). With the [measured size of write sets](bug-slow-convergence-with-inline-datums.md) too, the tester's
+case took 22 s instead of 72 s, in one run on real processes, in which the node used a snapshot.

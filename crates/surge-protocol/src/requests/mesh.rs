@@ -208,7 +208,10 @@ impl Mesh {
     ) -> bool {
         let bytes = message.estimate_size();
         let transfer_time = self.get_transfer_time(bytes);
-        if message.is_catch_up_data() && self.loan.try_take_priority(effects.now, transfer_time) {
+        // A write set is useless without its manifest and body, of which a full uplink would refuse most.
+        let is_chain_data = message.is_catch_up_data()
+            || !self[index].has_stake && !message.is_bundle() && priority != Priority::History;
+        if is_chain_data && self.loan.try_take_priority(effects.now, transfer_time) {
             // Peers without stake do not get their share of the uplink on top of that.
             if !self[index].has_stake {
                 self.unearned_allowance.take(effects.now, bytes);

@@ -67,19 +67,6 @@ fn paused_pool_converges_although_the_surge_enters_at_all_its_peers() {
     }
 }
 
-#[test]
-fn relay_converges_behind_a_saturated_gateway() {
-    let text = describe_slow_links(
-        1,
-        "node_count = 9\nrelay_count = 1\nrelay_peers = [5]\nstake_distribution = \"zipf\"",
-        "duration_s = 190, tx_per_s = 210, entry_nodes = [5], \
-         mix = { transfer = 40, order = 34, cancel = 6, settle = 19 }",
-    ) + &describe_fault("wipe_disk", 8..9, 10..120);
-    for (violations, _) in iter_runs(&text, SEED_COUNT, |_| {}) {
-        assert_eq!(violations, []);
-    }
-}
-
 /// Without the fault, the gateway refuses none of this load.
 #[test]
 fn peers_without_stake_cannot_make_a_gateway_refuse_the_surge() {
@@ -94,5 +81,33 @@ fn peers_without_stake_cannot_make_a_gateway_refuse_the_surge() {
             report.load.refused_count, 0,
             "the gateway refused a part of the surge"
         );
+    }
+}
+
+/// Returns a surge at one gateway, whose relay has no other peer and returns with an empty disk.
+fn describe_relay_behind_gateway(link_mbit_s: u32, duration_s: u32, tx_per_s: u32) -> String {
+    describe_slow_links(
+        link_mbit_s,
+        "node_count = 9\nrelay_count = 1\nrelay_peers = [5]\nstake_distribution = \"zipf\"",
+        &format!(
+            "duration_s = {duration_s}, tx_per_s = {tx_per_s}, entry_nodes = [5], \
+             mix = {{ transfer = 40, order = 34, cancel = 6, settle = 19 }}"
+        ),
+    ) + &describe_fault("wipe_disk", 8..9, 10..120)
+}
+
+#[test]
+fn relay_converges_behind_a_saturated_gateway() {
+    let text = describe_relay_behind_gateway(1, 190, 210);
+    for (violations, _) in iter_runs(&text, SEED_COUNT, |_| {}) {
+        assert_eq!(violations, []);
+    }
+}
+
+#[test]
+fn relay_follows_the_chain_while_its_gateway_drains_the_backlog_of_a_loan() {
+    let text = describe_relay_behind_gateway(2, 290, 400);
+    for (violations, _) in iter_runs(&text, 1, |_| {}) {
+        assert_eq!(violations, []);
     }
 }
