@@ -17,18 +17,20 @@ fn writes_continue_when_a_flush_needs_several_compaction_steps() {
         .with_table_target_size(16 << 10);
     let options = create_options().compaction_strategy(Arc::new(compaction));
     let keyspace = engine.keyspace("random", || options).unwrap();
-    for index in 0..9_600u32 {
+    for index in 0..10_240u32 {
         let key = Hash32::digest(&index.to_be_bytes());
         keyspace.insert(key.0, [0; 1_000]).unwrap();
         if index % 64 == 63 {
             engine.flush_keyspace(&keyspace).unwrap();
             // A running step hides its tables, so level 0 grows while its thread gets no CPU.
-            while keyspace.tree.sealed_memtable_count() > 0 || engine.active_compactions() > 0 {
+            // The last ten flushes therefore wait for it.
+            let awaits_compaction = || index >= 9_600 && engine.active_compactions() > 0;
+            while keyspace.tree.sealed_memtable_count() > 0 || awaits_compaction() {
                 std::thread::sleep(std::time::Duration::from_millis(1));
             }
         }
     }
-    assert_eq!(keyspace.len().unwrap(), 9_600);
+    assert_eq!(keyspace.len().unwrap(), 10_240);
     assert!(keyspace.tree.l0_run_count() < 3 * usize::from(LEVEL_0_TABLE_COUNT));
 }
 
