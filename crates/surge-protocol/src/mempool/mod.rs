@@ -427,7 +427,7 @@ impl Mempool {
         branch: Arc<BranchView>,
     ) {
         let previous = std::mem::replace(&mut self.views, Views { chain, branch });
-        self.validator.transitioned_ledger = None;
+        self.validator.transitioned_ledger = Default::default();
         self.stake_cache = Default::default();
         // The controller adds the backlog to the live branch, so both must be of the same moment.
         self.next_backlog_time = effects.now;

@@ -34,7 +34,7 @@ impl Mempool {
         }
         for &input in transaction.inputs() {
             let mut spenders = self.list_recent_spenders(effects, input).into_iter();
-            if let Some(id) = spenders.find(|&id| self.can_eb_select(effects, transaction, id)) {
+            if let Some(id) = spenders.find(|&id| self.can_eb_select(effects, id)) {
                 return Err(SubmitError::Conflict(format!(
                     "pending transaction {id} spends the same input {input}: it has reserved that input for up to {} s, against all but urgent fees",
                     SELECTION_TIMEOUT.as_secs()
@@ -60,15 +60,10 @@ impl Mempool {
             .collect()
     }
 
-    /// Returns whether the untracked `rival_id` of `transaction` and its ancestors are valid and fit for an EB.
-    fn can_eb_select(
-        &mut self,
-        effects: &Effects,
-        transaction: &VerifiedTransaction,
-        rival_id: TransactionId,
-    ) -> bool {
+    /// Returns whether the untracked `rival_id` and its ancestors are valid and fit for an EB.
+    fn can_eb_select(&mut self, effects: &Effects, rival_id: TransactionId) -> bool {
         let verdicts = self
-            .resolve_untracked(effects, transaction, [rival_id], Purpose::Reservation)
+            .resolve_untracked(effects, [rival_id], Purpose::Reservation)
             .unwrap_or_default();
         let min_ttl = self.config.get_min_eb_ttl(
             self.get_parameters(),

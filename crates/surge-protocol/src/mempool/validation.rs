@@ -1,6 +1,6 @@
 //! Validates a transaction on the live branch plus the outputs of pending transactions.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::{IndexMap, IndexSet};
@@ -12,6 +12,7 @@ use surge_ledger::{
 
 use super::{
     Mempool,
+    batches::Views,
     pending::{Resolver, TrackedTransactions, Verdict, WorkExhausted},
 };
 use crate::{Effects, token_bucket::TokenBucket};
@@ -53,6 +54,24 @@ pub(super) enum Purpose {
     Reservation,
 }
 
+/// One live branch after a due epoch transition, which is too slow to repeat per submission or query.
+#[derive(Debug, Default)]
+pub(super) struct TransitionCache(Mutex<Option<(Epoch, LedgerState)>>);
+
+impl TransitionCache {
+    /// Returns the state of the live branch of `views` as a block of `epoch` would find it.
+    pub fn get_ledger(&self, views: &Views, epoch: Epoch) -> LedgerState {
+        let ledger = &views.branch.ledger;
+        if epoch <= views.chain.tip().praos.context().epoch {
+            return ledger.clone();
+        }
+        let mut cached = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        cached.take_if(|(cached_epoch, _)| *cached_epoch != epoch);
+        let (_, ledger) = cached.get_or_insert_with(|| (epoch, ledger.begin_epoch(epoch)));
+        ledger.clone()
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Validator {
     /// By [`Purpose`].
@@ -61,8 +80,7 @@ pub(super) struct Validator {
     pub deferred_ids: IndexSet<TransactionId, RandomState>,
     /// The inputs of those that are suspended. It may have entries for transactions that have left `deferred_ids`.
     pub deferred_spenders: HashMap<OutputReference, TransactionId>,
-    /// The live branch after a due epoch transition, which is too slow to repeat per submission.
-    pub transitioned_ledger: Option<(Epoch, LedgerState)>,
+    pub transitioned_ledger: TransitionCache,
 }
 
 impl Default for Validator {
@@ -72,7 +90,7 @@ impl Default for Validator {
                 .map(|rate| TokenBucket::new(rate, MAX_TRANSACTION_WORK)),
             deferred_ids: IndexSet::default(),
             deferred_spenders: HashMap::default(),
-            transitioned_ledger: None,
+            transitioned_ledger: TransitionCache::default(),
         }
     }
 }
@@ -89,7 +107,7 @@ impl Validator {
             .any(|id| *id != transaction.id() && self.deferred_ids.contains(id))
     }
 
-    fn get_search_limit(&mut self, now: Timestamp, purpose: Purpose) -> Work {
+    pub fn get_search_limit(&mut self, now: Timestamp, purpose: Purpose) -> Work {
         match self.has_budget(now, purpose) {
             true => MAX_TRANSACTION_WORK,
             false => ORDINARY_WORK,
@@ -165,6 +183,11 @@ impl Mempool {
         effects: &Effects,
         transaction: &VerifiedTransaction,
     ) -> LedgerBatch {
+        let epoch = self.config.get_epoch(self.get_slot(effects));
+        self.begin_batch(effects, self.select_ledger(transaction, epoch))
+    }
+
+    fn begin_batch(&mut self, effects: &Effects, ledger: LedgerState) -> LedgerBatch {
         // The epoch may have begun since the last tick.
         self.update_parameters(effects);
         let slot = self.get_slot(effects);
@@ -172,8 +195,7 @@ impl Mempool {
         let context =
             self.config
                 .create_batch_context(self.get_parameters(), slot, epoch, Lane::Ranking);
-        self.select_ledger(transaction, epoch)
-            .begin_batch(&self.get_parameters().ledger, context)
+        ledger.begin_batch(&self.get_parameters().ledger, context)
     }
 
     /// Returns the ancestors of `transaction` that only the pool has, parents first.
@@ -186,20 +208,21 @@ impl Mempool {
         let parent_ids = transaction
             .iter_dependencies()
             .map(|reference| reference.transaction_id);
-        self.resolve_untracked(effects, transaction, parent_ids, purpose)
+        self.resolve_untracked(effects, parent_ids, purpose)
     }
 
-    /// Returns those of `ids` and of their ancestors that only the pool has, parents first. Their
-    /// verdicts hold on the state on which `transaction` is checked.
+    /// Returns those of `ids` and of their ancestors that only the pool has, parents first.
     pub(super) fn resolve_untracked(
         &mut self,
         effects: &Effects,
-        transaction: &VerifiedTransaction,
         ids: impl IntoIterator<Item = TransactionId>,
         purpose: Purpose,
     ) -> Result<Vec<(Arc<VerifiedTransaction>, Verdict)>, WorkExhausted> {
         let max_work = self.validator.get_search_limit(effects.now, purpose);
-        let batch = self.begin_validation(effects, transaction);
+        // Any of them may have stake actions.
+        let epoch = self.config.get_epoch(self.get_slot(effects));
+        let ledger = (self.validator.transitioned_ledger).get_ledger(&self.views, epoch);
+        let batch = self.begin_batch(effects, ledger);
         let mut resolver =
             Resolver::new(batch, &self.views, &self.local, self.pool.index(), max_work);
         let result = ids
@@ -262,22 +285,13 @@ impl Mempool {
     /// Returns the live branch's state. Rewards and pools change at an epoch transition, so for
     /// stake actions it includes one that is due but that no block has applied yet.
     pub(super) fn select_ledger(
-        &mut self,
+        &self,
         transaction: &VerifiedTransaction,
         epoch: Epoch,
     ) -> LedgerState {
-        let branch = &self.views.branch;
-        if !transaction.has_stake_actions() || epoch <= self.views.chain.tip().praos.context().epoch
-        {
-            return branch.ledger.clone();
+        match transaction.has_stake_actions() {
+            true => (self.validator.transitioned_ledger).get_ledger(&self.views, epoch),
+            false => self.views.branch.ledger.clone(),
         }
-        self.validator
-            .transitioned_ledger
-            .take_if(|(cached_epoch, _)| *cached_epoch != epoch);
-        self.validator
-            .transitioned_ledger
-            .get_or_insert_with(|| (epoch, branch.ledger.begin_epoch(epoch)))
-            .1
-            .clone()
     }
 }

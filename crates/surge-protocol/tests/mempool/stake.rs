@@ -201,7 +201,7 @@ fn a_stale_read_of_an_evicted_expiry_does_not_delete_the_bytes_of_its_new_admiss
     assert_eq!(node.get_expiry(&replaced), None);
 }
 
-/// Returns a node that has just loaded a chain whose revalidation exceeds its work budget.
+/// Returns a node that has just loaded a chain of delegations, and that chain.
 fn restart_with_pending_delegations() -> (TestNode, Vec<Transaction>) {
     let network = create_network();
     let mut node = TestNode::new(&network);
@@ -384,8 +384,9 @@ fn an_idle_node_admits_a_chain_of_certificates_of_one_account() {
     }
 }
 
-#[test]
-fn a_zero_withdrawal_follows_that_of_new_rewards_before_the_first_block_of_the_epoch() {
+/// Returns a node before the first block of an epoch, a withdrawal of that epoch's new rewards, and
+/// its child, which withdraws zero.
+fn create_withdrawals_at_epoch_start() -> (TestNode, [Transaction; 2]) {
     let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
     let mut node = TestNode::new(&network);
     let mut parent = network.create_payment(0);
@@ -396,12 +397,50 @@ fn a_zero_withdrawal_follows_that_of_new_rewards_before_the_first_block_of_the_e
         network_id: parameters.network_id,
         credential: Credential::Key(pool.genesis_pool.reward_key_hash),
     };
-    for amount in [parent.fee(), 0] {
+    let withdrawals = [parent.fee(), 0].map(|amount| {
         let builder =
             begin_child(&[&parent]).add_stake_action(StakeAction::Withdraw { address, amount });
         let keys = [&network.wallet_key, &pool.cold_key];
         let built = builder.build(parameters, &network.wallet_address, &keys);
         parent = surge_ledger::verify_transaction(&built.unwrap().bytes).unwrap();
-        node.submit_transaction(&parent).unwrap();
+        parent.clone()
+    });
+    (node, withdrawals)
+}
+
+#[test]
+fn a_zero_withdrawal_follows_that_of_new_rewards_before_the_first_block_of_the_epoch() {
+    let (mut node, withdrawals) = create_withdrawals_at_epoch_start();
+    for withdrawal in &withdrawals {
+        node.submit_transaction(withdrawal).unwrap();
     }
+}
+
+#[test]
+fn queries_apply_a_due_epoch_transition() {
+    let (mut node, withdrawals) = create_withdrawals_at_epoch_start();
+    node.receive_transactions(&withdrawals);
+    node.process_outputs();
+    assert_eq!(node.list_pending(), collect_ids(&withdrawals));
+    node.roll_back_chain();
+    assert!(!node.list_pending().contains(&withdrawals[0].id()));
+}
+
+#[test]
+fn the_feed_applies_a_due_epoch_transition() {
+    let (mut node, withdrawals) = create_withdrawals_at_epoch_start();
+    node.receive_transactions(&withdrawals);
+    assert_eq!(
+        crate::feed::Subscriber::new(&node).read_events(&mut node),
+        withdrawals.map(|withdrawal| ("pending", Some(withdrawal.id()), None))
+    );
+}
+
+#[test]
+fn the_bundled_ancestors_of_a_payment_are_checked_after_a_due_epoch_transition() {
+    let (mut node, withdrawals) = create_withdrawals_at_epoch_start();
+    node.receive_transactions(&withdrawals);
+    let child = node.network.create_child(&withdrawals[1]);
+    node.submit_transaction(&child).unwrap();
+    assert_eq!(node.list_pending().len(), 3);
 }

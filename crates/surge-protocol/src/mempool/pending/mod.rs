@@ -24,7 +24,7 @@ pub(super) use self::{
     order::{ListedTransactions, ReaderIndex},
     resolver::{Resolver, TrackedTransactions, Verdict, WorkExhausted},
 };
-use super::batches::Views;
+use super::{batches::Views, validation::TransitionCache};
 use crate::{BranchView, ChainView};
 
 /// What queries see of the outputs of a tracked transaction.
@@ -91,6 +91,7 @@ impl PendingChange {
 #[derive(Debug)]
 pub struct PendingView {
     views: Views,
+    transitioned_ledger: TransitionCache,
     tracked: BTreeMap<u64, Tracked>,
     sequences: HashMap<TransactionId, u64>,
     /// The tracked and listed transaction that spends each input.
@@ -107,6 +108,7 @@ impl PendingView {
         let branch = Arc::new(BranchView::new(&chain.tip().ledger, Vec::new()));
         Self {
             views: Views { chain, branch },
+            transitioned_ledger: TransitionCache::default(),
             tracked: BTreeMap::new(),
             sequences: HashMap::default(),
             spenders: HashMap::default(),
@@ -142,6 +144,9 @@ impl PendingView {
         }
         for group in change.groups {
             self.bundles.apply_change(group);
+        }
+        if !Arc::ptr_eq(&self.views.branch, &change.views.branch) {
+            self.transitioned_ledger = TransitionCache::default();
         }
         self.unreadable_spenders = change.unreadable_spenders;
         (self.views, self.is_complete) = (change.views, change.is_complete);

@@ -32,14 +32,15 @@ pub struct PendingQuery<'a> {
 }
 
 impl PendingView {
-    /// Returns an empty batch on the live branch.
+    /// Returns an empty batch on the live branch, after an epoch transition that is due at `slot`.
     pub(super) fn begin_batch(&self, config: &ChainConfig, slot: Slot) -> LedgerBatch {
         let parameters = self.chain().tip().praos.get_parameters(config, slot);
         let context =
             config.create_batch_context(parameters, slot, config.get_epoch(slot), Lane::Ranking);
-        self.branch()
-            .ledger
-            .begin_batch(&parameters.ledger, context)
+        (self
+            .transitioned_ledger
+            .get_ledger(&self.views, context.epoch))
+        .begin_batch(&parameters.ledger, context)
     }
 
     pub fn begin_query(&self, config: &ChainConfig, slot: Slot) -> PendingQuery<'_> {
