@@ -177,7 +177,8 @@ impl Mempool {
         }
     }
 
-    /// Makes `transaction` pending, unless it already is. On error nothing has changed.
+    /// Makes `transaction` pending, unless it already is. On error nothing has changed, except that
+    /// some of its announced ancestors may be tracked.
     pub(super) fn admit_transaction(
         &mut self,
         effects: &Effects,
@@ -206,8 +207,9 @@ impl Mempool {
         if let Err(error) = &result {
             if let Some(batch) = self.views.find_applied_batch(&id) {
                 let copy = self.find_applied_copy(batch, &id).ok_or(OVERLOADED)?;
-                self.track_applied_copy(effects, copy, batch.id);
-                return Ok(());
+                let result = self.track_applied_copy(effects, copy, batch.id);
+                self.counters.refused += u64::from(result.is_err());
+                return result;
             }
             if matches!(error, TransactionError::MissingInput(_)) {
                 ancestors = self
@@ -348,6 +350,9 @@ impl Mempool {
         if !is_bundled {
             verdict?;
         }
+        for descendant in ancestors.values().chain([&transaction]) {
+            self.track_announced_ancestors(effects, descendant.clone())?;
+        }
         let rival_ids = Vec::from_iter(self.local.iter_conflicts(&transaction));
         match resolution {
             Resolution::Replace(_) => {
@@ -368,9 +373,6 @@ impl Mempool {
         self.counters.replaced += replaced_count as u64;
         self.counters.admitted += 1;
         self.flow.record_admission(level, transaction.size() as u64);
-        for descendant in ancestors.values().chain([&transaction]) {
-            self.track_announced_ancestors(effects, descendant.clone());
-        }
         if ancestors.is_empty() && !has_rival && !self.has_suspended_parent(&transaction) {
             self.track_transaction(effects, transaction.clone(), rank, Stage::Queued);
         } else {

@@ -6,20 +6,24 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use surge_consensus::BundleHash;
-use surge_ledger::{TransactionId, VerifiedTransaction, restore_transaction};
+use surge_ledger::{TransactionId, VerifiedTransaction, Work, restore_transaction};
 
 use super::{
     JobOutput, MAX_BATCH_COUNT, Mempool, MempoolJobResult,
-    admission::OVERLOADED,
+    admission::{OVERLOADED, WORK_EXHAUSTED},
     answers::MAX_UNANSWERED_SUBMISSIONS,
     batches::{AppliedBatch, BatchId},
     local::{Stage, Verification},
-    validation::Purpose,
+    pending::WorkExhausted,
+    validation::{Purpose, TraversalBudget},
 };
-use crate::{Effects, Job, JobPriority, SubmissionId, cost, store::restore_bundle};
+use crate::{Effects, Job, JobPriority, SubmissionId, SubmitError, cost, store::restore_bundle};
 
 /// Most bundled copies of one id that are tried instead of an invalid one.
 const MAX_COPY_COUNT: usize = 8;
+
+/// Work of finding and decoding an applied copy, per byte.
+const COPY_BYTE_WORK: Work = 10;
 
 /// The submissions that wait for the bytes that an EB applied.
 #[derive(Debug, Default)]
@@ -81,9 +85,10 @@ impl Mempool {
         effects: &Effects,
         transaction: Arc<VerifiedTransaction>,
         batch: BatchId,
-    ) {
-        self.track_announced_ancestors(effects, transaction.clone());
+    ) -> Result<(), SubmitError> {
+        self.track_announced_ancestors(effects, transaction.clone())?;
         self.track_selected(effects, transaction, batch);
+        Ok(())
     }
 
     fn track_selected(
@@ -98,31 +103,52 @@ impl Mempool {
     }
 
     /// Tracks the ancestors of `transaction` that an uncommitted EB or an unconfirmed body has, as far
-    /// as their bytes are in memory and the work budget permits. A restart may lose that batch.
+    /// as their bytes are in memory. A restart may lose that batch.
+    /// Fails if the work budget ends first. Those that it has tracked cost a later call nothing.
     pub(super) fn track_announced_ancestors(
         &mut self,
         effects: &Effects,
         transaction: Arc<VerifiedTransaction>,
-    ) {
-        let (views, mut stack) = (self.views.clone(), vec![transaction]);
-        while let Some(child) = stack.pop() {
-            for id in child.iter_dependencies().map(|input| &input.transaction_id) {
-                if self.local.get_entry(id).is_none()
-                    && let Some(batch) = views.find_uncommitted_or_body(id)
-                    && !self.stored.is_included(batch, id)
-                    && self.validator.has_budget(effects.now, Purpose::Admission)
-                    && let Some(parent) = self.find_applied_copy(batch, id)
+    ) -> Result<(), SubmitError> {
+        let (now, purpose) = (effects.now, Purpose::Admission);
+        let max_work = self.validator.get_search_limit(now, purpose);
+        let mut budget = TraversalBudget(max_work);
+        let result = self.track_parents_first(effects, transaction, &mut budget);
+        self.validator
+            .charge_work(now, purpose, max_work - budget.0);
+        result.map_err(|WorkExhausted| WORK_EXHAUSTED)
+    }
+
+    /// The traversal ends at tracked transactions, so each is tracked only after its own ancestors.
+    fn track_parents_first(
+        &mut self,
+        effects: &Effects,
+        transaction: Arc<VerifiedTransaction>,
+        budget: &mut TraversalBudget,
+    ) -> Result<(), WorkExhausted> {
+        let list_parent_ids = |child: &VerifiedTransaction| {
+            Vec::from_iter(child.iter_dependencies().map(|input| input.transaction_id))
+        };
+        let views = self.views.clone();
+        let mut stack = vec![(list_parent_ids(&transaction), None)];
+        while let Some((parent_ids, _)) = stack.last_mut() {
+            if let Some(id) = parent_ids.pop() {
+                if self.local.get_entry(&id).is_none()
+                    && let Some(batch) = views.find_uncommitted_or_body(&id)
+                    && !self.stored.is_included(batch, &id)
+                    && let Some(parent) = self.find_applied_copy(batch, &id)
                 {
-                    (self.validator).charge_work(
-                        effects.now,
-                        Purpose::Admission,
-                        parent.get_application_work(),
-                    );
-                    self.track_selected(effects, parent.clone(), batch.id);
-                    stack.push(parent);
+                    let ids = list_parent_ids(&parent);
+                    budget.charge_work(COPY_BYTE_WORK * parent.size() as Work)?;
+                    budget.charge_lookups(ids.len())?;
+                    stack.push((ids, Some((parent, batch.id))));
                 }
+            } else if let Some((_, Some((ancestor, batch)))) = stack.pop() {
+                budget.charge_work(ancestor.get_application_work())?;
+                self.track_selected(effects, ancestor, batch);
             }
         }
+        Ok(())
     }
 
     /// Starts to read the copy of transaction `id` that an EB applied, and then answers `submission`.
@@ -185,7 +211,7 @@ impl Mempool {
         let answers = Vec::from_iter(copies.into_iter().map(|(submission, copy)| {
             let applied = copy.and_then(|copy| Some((self.views.find_batch(&copy.id())?, copy)));
             let result = applied.map(|(batch, copy)| self.track_applied_copy(effects, copy, batch));
-            (submission, result.ok_or(OVERLOADED))
+            (submission, result.unwrap_or(Err(OVERLOADED)))
         }));
         for (submission, result) in answers {
             self.answer_submission(effects, submission, result);

@@ -5,7 +5,7 @@ use surge_protocol::{ClientKey, JobResult, Output, SubmissionId, SubmitError};
 use crate::node::*;
 
 /// Submits `batch` at once, and returns the answers that the node gives within 2 s.
-fn submit_batch(node: &mut TestNode, batch: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
+pub fn submit_batch(node: &mut TestNode, batch: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
     for (id, transaction) in (0..).map(SubmissionId).zip(batch) {
         (node.mempool).submit(&mut node.effects, id, ClientKey(0), transaction);
     }

@@ -255,3 +255,54 @@ fn a_resubmitted_child_of_an_uncommitted_eb_keeps_its_parent_across_a_restart() 
     node.advance_seconds(7);
     assert_eq!(node.get_sealed_ids(), collect_ids(&chain));
 }
+
+/// Announces an EB with a chain of `length` transactions, and returns that chain and its next child.
+fn announce_chain(node: &mut TestNode, length: usize) -> Vec<Transaction> {
+    let mut chain = vec![node.network.create_payment(0)];
+    for index in 0..length {
+        let builder = node.network.funds[3_000..3_010].iter().fold(
+            begin_child(&[&chain[index]]),
+            |builder, (reference, output)| builder.add_reference_input(*reference, output),
+        );
+        chain.push(node.network.sign_transaction(builder));
+    }
+    let data = node.network.create_endorser_block(0, &chain[..length]);
+    for bundle in &data.bundles {
+        node.add_bundle(bundle.clone());
+    }
+    node.announce_endorser_block(&data);
+    chain
+}
+
+/// Submits `batch` and then the last of `chain`, which must be stored with all of `chain`.
+fn assert_chain_is_stored(node: &mut TestNode, mut batch: Vec<Transaction>, chain: &[Transaction]) {
+    batch.extend(chain.last().cloned());
+    let answers = crate::postponement::submit_batch(node, batch.clone());
+    assert_eq!(answers.iter().flatten().count(), batch.len(), "{answers:?}");
+    let stored = chain.iter().filter(|ancestor| node.has_admission(ancestor));
+    assert_eq!(stored.count(), chain.len(), "an ancestor has no record");
+}
+
+#[test]
+fn announced_ancestors_are_stored_although_the_work_budget_is_empty() {
+    let network = create_network();
+    for is_resubmission in [false, true] {
+        let mut node = TestNode::new(&network);
+        let mut chain = announce_chain(&mut node, 100);
+        chain.pop_if(|_| is_resubmission);
+        let batch = Vec::from_iter((1..60).map(|index| create_costly(&network, index)));
+        assert_chain_is_stored(&mut node, batch, &chain);
+        node.restart_mempool();
+        node.roll_back_chain();
+        node.set_problems([]);
+        node.advance_seconds(7);
+        assert!(node.list_pending().contains(&chain.last().unwrap().id()));
+    }
+}
+
+#[test]
+fn announced_ancestors_are_stored_although_they_exceed_a_full_work_budget() {
+    let mut node = TestNode::new(&create_network());
+    let chain = announce_chain(&mut node, 1_500);
+    assert_chain_is_stored(&mut node, Vec::new(), &chain);
+}
