@@ -10,7 +10,7 @@
 |---|---|
 | Slow hosts land 30%, not 40% | Expected failure: `half_of_the_needed_cpu_lands_40_percent_of_the_load` |
 | A liquidation's fee, rising fees, the published floor, a gateway's queue, a stalled lane | Five expected failures in the mempool's `known_issues::original_limits` at `8fd5d49` |
-| The seeds draw 1 and 0.25 cores, not 0.2 and 0.04 | Not restored. Seed 161, which failed, is the regular test `ready_node_with_a_25th_of_a_core_admits`. With the original draws at `8fd5d49`, 99 of seeds 0 to 99 pass; seed 33 breaks `expiry_becomes_final` at 0.04 cores, and has no test yet (simulated) |
+| The seeds draw 1 and 0.25 cores, not 0.2 and 0.04 | Not restored. Seed 161, which failed, is the regular test `ready_node_with_a_25th_of_a_core_admits`. With the original draws at `8fd5d49`, 99 of seeds 0 to 99 pass; seed 33 broke `expiry_becomes_final` at 0.04 cores (simulated), and is [fixed](bug-spam-delays-final-expiry.md) |
 | A simulated submission costs 70 µs, not 120 | Not restored; see below |
 | Two diffusion tests mark their peers as having delivered (`10e78c3`) | Justified, by reading. Their upper bounds are unchanged. Their lower bounds no longer cover a pool that never uploads, and `pool_gets_only_spare_capacity_until_it_answers_a_request` was added to assert that |
 

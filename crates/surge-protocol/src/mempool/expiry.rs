@@ -1,9 +1,12 @@
 //! Reports transactions as expired, and determines when an expiry is final.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use bytes::Bytes;
-use foldhash::fast::RandomState;
+use foldhash::{HashSet, fast::RandomState};
 use indexmap::IndexSet;
 use surge_consensus::{AppliedBlock, ChainConfig, Timestamp};
 use surge_ledger::{OutputReference, ProtocolVersion, Slot, TransactionId, VerifiedTransaction};
@@ -27,7 +30,11 @@ const MAX_UNWRITTEN_COUNT: usize = 16 * MAX_BATCH_COUNT;
 pub(super) struct UndecidedExpiries {
     /// Tracked transactions that wait for the next check against the confirmed history.
     pub unchecked_ids: IndexSet<TransactionId, RandomState>,
-    pub is_checking: bool,
+    /// Like `unchecked_ids`, but a confirmed block has passed their TTL. One check ends their
+    /// tracking, so it may overtake bulk work, which the periodic checks must not.
+    final_ttl_ids: IndexSet<TransactionId, RandomState>,
+    /// The ids of each running check, without those that have become final since its start.
+    running_checks: BTreeMap<JobPriority, HashSet<TransactionId>>,
     /// Those that are valid again, and wait for [`Mempool::revive_expiries`].
     pub revivable_ids: IndexSet<TransactionId, RandomState>,
     /// Those whose revival waits for the reading of evicted rivals.
@@ -241,6 +248,9 @@ impl Mempool {
         let (index, mut queue) = (&mut self.expiries.evicted.index, VecDeque::from([root]));
         while let Some(id) = queue.pop_front() {
             let (entry, summary) = (self.local.remove_entry(&id), index.remove_summary(&id));
+            for ids in self.expiries.running_checks.values_mut() {
+                ids.remove(&id);
+            }
             if id != root && entry.is_none() && summary.is_none() {
                 continue;
             }
@@ -290,31 +300,72 @@ impl Mempool {
         }
     }
 
-    /// Starts a search of the confirmed history for outcomes, unless one is running.
+    pub(super) fn enqueue_finality_check(&mut self, id: TransactionId, ttl: Option<Slot>) {
+        let is_ttl_final = ttl.is_some_and(|ttl| self.create_finality_check().is_ttl_final(ttl));
+        match is_ttl_final && !self.stored.has_gap {
+            true => self.expiries.final_ttl_ids.insert(id),
+            false => self.expiries.unchecked_ids.insert(id),
+        };
+    }
+
+    /// Starts a search of the confirmed history for outcomes, at each priority that has none running.
     pub(super) fn check_finality(&mut self, effects: &mut Effects) {
-        if self.expiries.is_checking {
+        self.start_finality_check(effects, JobPriority::Answer, |expiries| {
+            &mut expiries.final_ttl_ids
+        });
+        self.start_finality_check(effects, JobPriority::History, |expiries| {
+            &mut expiries.unchecked_ids
+        });
+    }
+
+    fn start_finality_check(
+        &mut self,
+        effects: &mut Effects,
+        priority: JobPriority,
+        get_queue: fn(&mut UndecidedExpiries) -> &mut IndexSet<TransactionId, RandomState>,
+    ) {
+        if self.expiries.running_checks.contains_key(&priority) {
             return;
         }
-        let count = self.expiries.unchecked_ids.len().min(MAX_BATCH_COUNT);
-        let ids = Vec::from_iter(self.expiries.unchecked_ids.drain(..count));
+        let queue = get_queue(&mut self.expiries);
+        let ids = Vec::from_iter(queue.drain(..queue.len().min(MAX_BATCH_COUNT)));
         let entries = ids.iter().filter_map(|id| self.local.get_entry(id));
         let transactions = Vec::from_iter(entries.map(|entry| entry.transaction.clone()));
         if transactions.is_empty() {
             return;
         }
-        self.expiries.is_checking = true;
+        self.expiries
+            .running_checks
+            .insert(priority, HashSet::from_iter(ids));
         let check = self.create_finality_check();
         let cost = cost::READ_RECORD * transactions.len() as u32;
-        effects.spawn(Job::new(
-            "check_expiries",
-            JobPriority::History,
-            cost,
-            move |context| {
-                // A transaction whose lookup fails is checked again at its next deadline.
-                let results = check.iter_outcomes(context.store, transactions.iter());
-                let outcomes = results.filter_map(Result::ok).collect();
-                MempoolJobResult(JobOutput::Outcomes(outcomes, check.get_confirmed_time()))
-            },
-        ));
+        effects.spawn(Job::new("check_expiries", priority, cost, move |context| {
+            // A transaction whose lookup fails is checked again at its next deadline.
+            let results = check.iter_outcomes(context.store, transactions.iter());
+            let outcomes = results.filter_map(Result::ok).collect();
+            MempoolJobResult(JobOutput::Outcomes(
+                priority,
+                outcomes,
+                check.get_confirmed_time(),
+            ))
+        }));
+    }
+
+    pub(super) fn finish_finality_check(
+        &mut self,
+        effects: &Effects,
+        priority: JobPriority,
+        mut outcomes: Outcomes,
+        confirmed_time: Timestamp,
+    ) {
+        let undecided_ids = self
+            .expiries
+            .running_checks
+            .remove(&priority)
+            .unwrap_or_default();
+        outcomes.retain(|(id, _)| undecided_ids.contains(id));
+        let ids = Vec::from_iter(outcomes.iter().map(|(id, _)| *id));
+        self.apply_outcomes(outcomes);
+        self.evict_old_expiries(effects, ids, confirmed_time);
     }
 }

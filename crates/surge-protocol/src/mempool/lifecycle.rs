@@ -420,7 +420,9 @@ impl Mempool {
             }
             self.revalidate_transactions(effects, vec![id]);
             match self.local.get_entry(&id) {
-                Some(entry) if !entry.is_pending() => drop(self.expiries.unchecked_ids.insert(id)),
+                Some(entry) if !entry.is_pending() => {
+                    self.enqueue_finality_check(id, entry.transaction.ttl())
+                }
                 Some(entry) if entry.stage.is_active() && stage.is_active() => {
                     self.counters.rebundled += u64::from(matches!(stage, Stage::Bundled(_)));
                     self.local.set_stage(&id, Stage::Queued, ttl_time);

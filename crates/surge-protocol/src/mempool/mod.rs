@@ -88,7 +88,9 @@ pub use self::{
     selection::MempoolSnapshot,
     status::{TransactionState, get_transaction_state},
 };
-use crate::{Admission, BranchView, ChainView, Effects, PeerId, PeerInfo, SubmissionId};
+use crate::{
+    Admission, BranchView, ChainView, Effects, JobPriority, PeerId, PeerInfo, SubmissionId,
+};
 
 /// Period of releasing, sealing and sending claims.
 const SERVICE_INTERVAL: Duration = Duration::from_millis(100);
@@ -137,7 +139,7 @@ enum JobOutput {
         is_complete: bool,
     },
     /// With the time of the confirmed block that they were checked against.
-    Outcomes(Outcomes, Timestamp),
+    Outcomes(JobPriority, Outcomes, Timestamp),
     Scripts(scripts::CheckResults),
 }
 
@@ -291,11 +293,8 @@ impl Mempool {
             JobOutput::IndexChecked { is_complete: true } => self.close_history_gap(effects),
             JobOutput::IndexChecked { is_complete: false } => {}
             JobOutput::Scripts(results) => self.finish_script_job(effects, results),
-            JobOutput::Outcomes(outcomes, time) => {
-                self.expiries.is_checking = false;
-                let ids = Vec::from_iter(outcomes.iter().map(|(id, _)| *id));
-                self.apply_outcomes(outcomes);
-                self.evict_old_expiries(effects, ids, time);
+            JobOutput::Outcomes(priority, outcomes, time) => {
+                self.finish_finality_check(effects, priority, outcomes, time)
             }
         }
         self.revive_expiries(effects);

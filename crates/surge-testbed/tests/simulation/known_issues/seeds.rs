@@ -11,7 +11,11 @@ const SCHEDULE_COUNT: u64 = 40;
 
 /// Runs each scenario, with its maximum clock offset in milliseconds, under every leader schedule.
 fn check_cases(cases: &[(&str, u64)], promises: &[&str]) {
-    for start_offset_s in 0..SCHEDULE_COUNT {
+    check_schedules(cases, promises, SCHEDULE_COUNT);
+}
+
+fn check_schedules(cases: &[(&str, u64)], promises: &[&str], schedule_count: u64) {
+    for start_offset_s in 0..schedule_count {
         for &(text, max_clock_offset_ms) in cases {
             let defaults = Settings::default();
             let case = Case {
@@ -51,4 +55,11 @@ fn ready_node_with_a_25th_of_a_core_admits() {
         &[(include_str!("cases/slow-restart.toml"), 1)],
         &["ready_node_admits"],
     );
+}
+
+/// Seed 33 with the original draw of 0.04 cores. It is a regression test.
+#[test]
+fn expiries_become_final_under_spam_with_a_25th_of_a_core() {
+    let cases = [(include_str!("cases/slow-expiry-under-spam.toml"), 1)];
+    check_schedules(&cases, &["expiry_becomes_final"], 4);
 }
