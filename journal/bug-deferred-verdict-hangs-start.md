@@ -10,4 +10,4 @@
 
 **Cost.** One set per revalidation.
 
-**Tests.** `a_restart_resumes_two_chains_that_pay_each_other_below_a_script`.
+**Tests.** `a_restart_resumes_two_chains_that_pay_each_other_below_a_script`. With both sets disabled, it had not returned after 15 s.

@@ -15,3 +15,6 @@
 **A chain of certificates.** A further tester, a model, restarted a node with hundreds of chained delegations, whose revalidation exceeds the work
 budget. Only the first deferred one held its inputs, and cheaper rivals displaced its descendants. A deferral now extends to them
 (`descendants_that_await_revalidation_hold_their_inputs`). The node is ready only once they have a verdict.
+
+Once such chains took linear time, that test no longer exhausted the budget, and passed with the rule removed.
+`descendants_hold_their_inputs_while_a_rollback_exhausts_the_revalidation_budget` asserts the exhaustion.

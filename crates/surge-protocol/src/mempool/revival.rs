@@ -15,6 +15,14 @@ use crate::Effects;
 /// tried in their own turn. Without this bound, each revival could revalidate all expiries.
 const MAX_PREDECESSOR_COUNT: usize = 32;
 
+/// The state of the searches for predecessors in one call of [`Mempool::revive_expiries`].
+#[derive(Default)]
+struct PredecessorSearch {
+    visited_ids: HashSet<TransactionId>,
+    /// The expiries with predecessors beyond [`MAX_PREDECESSOR_COUNT`].
+    truncated_ids: HashSet<TransactionId>,
+}
+
 impl Mempool {
     /// Returns whether the replacement of an expired transaction may be only on disk, or lack a verdict.
     fn may_lack_replacement(&self) -> bool {
@@ -33,7 +41,7 @@ impl Mempool {
                 .revivable_ids
                 .extend(resumed_ids.iter().copied());
         }
-        let (mut candidates, mut visited_ids) = (BTreeSet::new(), HashSet::default());
+        let (mut candidates, mut search) = (BTreeSet::new(), PredecessorSearch::default());
         while !self.may_lack_replacement() {
             for id in std::mem::take(&mut self.expiries.revivable_ids) {
                 if let Some(entry) = self.local.get_entry(&id)
@@ -41,40 +49,62 @@ impl Mempool {
                 {
                     // One without a rival comes first, because it may be an ancestor of a replacement.
                     let (_, rival_ids) = self.list_predecessors(id);
-                    candidates.insert((rival_ids.is_empty(), entry.transaction.fee(), id));
+                    candidates.insert((true, rival_ids.is_empty(), entry.transaction.fee(), id));
                 }
             }
-            let Some((.., id)) = candidates.pop_last() else {
+            let Some((is_first_attempt, is_uncontested, fee, id)) = candidates.pop_last() else {
                 break;
             };
-            self.revive_in_order(effects, id, &mut visited_ids, !resumed_ids.contains(&id));
+            let reads_evicted = !resumed_ids.contains(&id);
+            if !self.revive_in_order(effects, id, &mut search, reads_evicted, is_first_attempt) {
+                // The valid ones of its remote predecessors are among the other candidates.
+                candidates.insert((false, is_uncontested, fee, id));
+            }
         }
         (self.expiries.revivable_ids).extend(candidates.into_iter().map(|(.., id)| id));
     }
 
     /// Tries `root` after its predecessors. With `reads_evicted`, the evicted ones become due.
+    /// A first attempt returns false instead, if it cannot try all predecessors.
     fn revive_in_order(
         &mut self,
         effects: &Effects,
         root: TransactionId,
-        visited_ids: &mut HashSet<TransactionId>,
+        PredecessorSearch {
+            visited_ids,
+            truncated_ids,
+        }: &mut PredecessorSearch,
         reads_evicted: bool,
-    ) {
+        is_first_attempt: bool,
+    ) -> bool {
         let max_visited_count = visited_ids.len() + MAX_PREDECESSOR_COUNT;
         // The flag is set once the predecessors of that id have been tried.
         let mut stack = vec![(root, visited_ids.contains(&root))];
         while let Some((id, is_expanded)) = stack.pop() {
             if is_expanded {
                 self.revive_expiry(effects, id, reads_evicted);
-            } else if visited_ids.len() < max_visited_count && !visited_ids.contains(&id) {
-                let (parent_ids, rival_ids) = self.list_predecessors(id);
-                if !parent_ids.is_empty() {
+            } else if !visited_ids.contains(&id)
+                && let (parent_ids, rival_ids) = self.list_predecessors(id)
+                && !parent_ids.is_empty()
+            {
+                let is_truncated = visited_ids.len() >= max_visited_count
+                    || is_first_attempt && id != root && truncated_ids.contains(&id);
+                if !is_truncated {
                     visited_ids.insert(id);
                     stack.push((id, true));
                     stack.extend(parent_ids.iter().chain(&rival_ids).map(|id| (*id, false)));
+                    continue;
+                }
+                stack.retain(|(_, is_expanded)| *is_expanded);
+                if is_first_attempt {
+                    for (id, _) in stack {
+                        truncated_ids.extend(visited_ids.take(&id));
+                    }
+                    return false;
                 }
             }
         }
+        true
     }
 
     fn revive_expiry(&mut self, effects: &Effects, id: TransactionId, reads_evicted: bool) {

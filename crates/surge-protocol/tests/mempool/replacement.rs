@@ -160,3 +160,73 @@ fn the_last_of_many_replacements_is_revived_with_its_chain_of_ancestors() {
         assert!(bids.iter().all(|bid| node.get_expiry(bid).is_some()));
     }
 }
+
+#[test]
+fn descendants_hold_their_inputs_while_a_rollback_exhausts_the_revalidation_budget() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let mut chain = vec![network.create_payment(0)];
+    for (reference, output) in &network.funds[1..60] {
+        let builder = network.funds[3_000..3_400].iter().fold(
+            begin_child(&[chain.last().unwrap()]).add_input(*reference, output),
+            |builder, (reference, output)| builder.add_reference_input(*reference, output),
+        );
+        chain.push(network.sign_transaction(builder));
+    }
+    for transaction in &chain {
+        node.submit_transaction(transaction).unwrap();
+        node.advance_step();
+    }
+    node.announce_endorser_block(
+        &network.create_endorser_block(node.get_slot(), &[create_bid(&network, 0, 200)]),
+    );
+    node.roll_back_chain();
+    let listed_count = node.list_pending().len();
+    assert!(listed_count < chain.len() - 10, "the budget sufficed");
+    for fund_index in listed_count..chain.len() {
+        let rival = network.create_payment(fund_index);
+        let (id, client) = (
+            surge_protocol::SubmissionId(0),
+            surge_protocol::ClientKey(0),
+        );
+        node.mempool.submit(&mut node.effects, id, client, rival);
+    }
+    node.advance_seconds(2);
+    assert_eq!(node.answers.len(), chain.len() - listed_count);
+    assert!(
+        node.answers.iter().all(Result::is_err),
+        "a rival was admitted"
+    );
+    assert_eq!(node.list_pending(), collect_ids(&chain));
+}
+
+#[test]
+fn a_replacement_is_revived_although_the_root_of_its_long_ancestry_has_an_expired_rival() {
+    let network = create_network();
+    let mut chain = vec![network.create_payment(1)];
+    for index in 0..100 {
+        chain.push(network.sign_transaction(begin_child(&[&chain[index]])));
+    }
+    let bids = [120, 150].map(|fee_percent| create_bid(&network, 0, fee_percent));
+    let (reference, output) = &network.funds[2];
+    let rival_builder = network.begin_payment(1).add_input(*reference, output);
+    let [replacement, rival] = [begin_child(&[&chain[100]]), rival_builder].map(|builder| {
+        let (reference, output) = &network.funds[0];
+        network.sign_transaction(builder.add_input(*reference, output).set_fee_percent(300))
+    });
+    for max_tracked_bytes in [1_000_000, 40_000] {
+        let mut node = TestNode::new(&network);
+        for transaction in bids.iter().chain(&chain).chain([&replacement]) {
+            node.submit_transaction(transaction).unwrap();
+        }
+        node.add_body(&[&rival]);
+        node.submit_transaction(&rival).unwrap();
+        node.effects.limits.mempool.max_tracked_bytes = max_tracked_bytes;
+        node.advance_seconds(1);
+        node.chain.unconfirmed.clear();
+        node.add_body(&[&network.create_payment(2)]);
+        node.advance_seconds(2);
+        assert_eq!(node.get_expiry(&replacement), None, "{max_tracked_bytes}");
+        assert!(bids.iter().all(|bid| node.get_expiry(bid).is_some()));
+    }
+}
