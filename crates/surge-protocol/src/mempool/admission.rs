@@ -42,7 +42,12 @@ impl Mempool {
             let result = Err(OVERLOADED);
             return effects.emit(Output::SubmitResult { id, result });
         }
-        let submission = Submission::new(effects.now, id, client, transaction);
+        let submission = Submission {
+            id,
+            client,
+            arrival: self.postponed.record_arrival(effects.now),
+            transaction,
+        };
         if self.postponed.has_predecessor(&submission)
             || !self.defer_submission(effects, &submission)
         {
@@ -56,7 +61,7 @@ impl Mempool {
         effects: &mut Effects,
         submission: &Submission,
     ) -> bool {
-        let submitter = Submitter::Client(submission.client, submission.id);
+        let submitter = Submitter::Client(submission.client, submission.id, submission.arrival);
         self.defer_admission(effects, submitter, &submission.transaction)
     }
 
@@ -87,7 +92,7 @@ impl Mempool {
             Ok(()) => self.answer_submission(effects, id, Ok(())),
             Err(SubmitError::Overloaded {
                 retry_after: WORK_RETRY_DELAY,
-            }) if effects.now < submission.deadline && !self.postponed.is_full() => {
+            }) if effects.now < submission.arrival.deadline && !self.postponed.is_full() => {
                 // The attempt was counted as a refusal.
                 self.counters.refused -= 1;
                 return false;

@@ -1,8 +1,10 @@
 //! Lets a costly submission wait for the work budget, so that a burst is no overload.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use foldhash::HashMap;
 use surge_consensus::Timestamp;
 use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 
@@ -12,90 +14,94 @@ use crate::{ClientKey, Effects, SubmissionId, jobs::MAX_BACKLOG};
 /// Total size of the submissions that wait.
 const MAX_POSTPONED_BYTES: usize = 8_000_000;
 
-#[derive(Debug)]
-pub(super) struct Submission {
-    pub id: SubmissionId,
-    pub client: ClientKey,
-    pub transaction: Arc<VerifiedTransaction>,
+/// A submission keeps it while it moves between this queue and that of the scripts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Arrival {
+    sequence: u64,
     /// The end of its wait for the work budget.
     pub deadline: Timestamp,
 }
 
-impl Submission {
-    pub fn new(
-        now: Timestamp,
-        id: SubmissionId,
-        client: ClientKey,
-        transaction: Arc<VerifiedTransaction>,
-    ) -> Self {
-        Self {
-            id,
-            client,
-            transaction,
-            deadline: now + MAX_BACKLOG,
-        }
-    }
+#[derive(Debug)]
+pub(super) struct Submission {
+    pub id: SubmissionId,
+    pub client: ClientKey,
+    pub arrival: Arrival,
+    pub transaction: Arc<VerifiedTransaction>,
+}
 
-    fn iter_keys(&self) -> impl Iterator<Item = (ClientKey, OrderKey)> {
+impl Submission {
+    fn iter_keys(&self) -> impl Iterator<Item = (ClientKey, OrderKey, u64)> {
         let inputs = self.transaction.inputs().iter().copied();
+        let reads = self.transaction.reference_inputs().iter().copied();
         (inputs.map(OrderKey::Input))
+            .chain(reads.map(OrderKey::Read))
             .chain([OrderKey::Parent(self.transaction.id())])
-            .map(|key| (self.client, key))
+            .map(|key| (self.client, key, self.arrival.sequence))
     }
 }
 
-/// What makes a later submission a child or a rival of a waiting one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// What makes a later submission depend on a waiting one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum OrderKey {
     Parent(TransactionId),
     Input(OutputReference),
+    Read(OutputReference),
 }
 
 #[derive(Debug, Default)]
 pub(super) struct PostponedSubmissions {
-    queue: VecDeque<Submission>,
-    key_counts: HashMap<(ClientKey, OrderKey), usize>,
+    queue: BTreeMap<Arrival, Submission>,
+    keys: BTreeSet<(ClientKey, OrderKey, u64)>,
     total_bytes: usize,
+    last_sequence: u64,
 }
 
 impl PostponedSubmissions {
+    pub fn record_arrival(&mut self, now: Timestamp) -> Arrival {
+        self.last_sequence += 1;
+        Arrival {
+            sequence: self.last_sequence,
+            deadline: now + MAX_BACKLOG,
+        }
+    }
+
     pub fn is_full(&self) -> bool {
         self.queue.len() >= MAX_BATCH_COUNT || self.total_bytes >= MAX_POSTPONED_BYTES
     }
 
-    /// Returns whether a parent or a rival of `submission` from the same client waits.
+    /// Returns whether an earlier submission of the same client waits that is a parent or a rival of
+    /// `submission`, or reads what it spends.
     pub fn has_predecessor(&self, submission: &Submission) -> bool {
-        (submission.transaction.iter_dependencies())
+        let (client, transaction) = (submission.client, &submission.transaction);
+        (transaction.iter_dependencies())
             .flat_map(|input| {
                 [
                     OrderKey::Input(*input),
                     OrderKey::Parent(input.transaction_id),
                 ]
             })
-            .any(|key| self.key_counts.contains_key(&(submission.client, key)))
+            .chain(transaction.inputs().iter().copied().map(OrderKey::Read))
+            .any(|key| {
+                let range = (client, key, 0)..(client, key, submission.arrival.sequence);
+                self.keys.range(range).next().is_some()
+            })
     }
 
     pub fn push_submission(&mut self, submission: Submission) {
-        self.insert_submission(self.queue.len(), submission);
-    }
-
-    fn insert_submission(&mut self, index: usize, submission: Submission) {
-        for key in submission.iter_keys() {
-            *self.key_counts.entry(key).or_default() += 1;
-        }
+        self.keys.extend(submission.iter_keys());
         self.total_bytes += submission.transaction.size();
-        self.queue.insert(index, submission);
+        self.queue.insert(submission.arrival, submission);
     }
 
-    fn pop_submission_if(
-        &mut self,
-        is_due: impl FnOnce(&mut Submission) -> bool,
-    ) -> Option<Submission> {
-        let submission = self.queue.pop_front_if(is_due)?;
+    fn pop_submission_if(&mut self, is_due: impl FnOnce(&Arrival) -> bool) -> Option<Submission> {
+        let entry = self
+            .queue
+            .first_entry()
+            .filter(|entry| is_due(entry.key()))?;
+        let submission = entry.remove();
         for key in submission.iter_keys() {
-            if let Some(count @ 2..) = self.key_counts.remove(&key) {
-                self.key_counts.insert(key, count - 1);
-            }
+            self.keys.remove(&key);
         }
         self.total_bytes -= submission.transaction.size();
         Some(submission)
@@ -115,7 +121,7 @@ impl Mempool {
             } else if !self.defer_submission(effects, &submission)
                 && !self.try_submission(effects, &submission)
             {
-                return self.postponed.insert_submission(0, submission);
+                return self.postponed.push_submission(submission);
             }
         }
     }

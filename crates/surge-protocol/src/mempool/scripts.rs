@@ -26,7 +26,7 @@ use super::{
     lane::MAX_WAIT,
     local::Verification,
     pool::CHECK_INTERVAL,
-    postponement::Submission,
+    postponement::{Arrival, Submission},
     validation::{MAX_TRANSACTION_WORK, Purpose},
     work_queue::WorkQueue,
 };
@@ -52,14 +52,23 @@ enum Source {
 /// Who awaits the admission of a transaction.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Submitter {
-    Client(ClientKey, SubmissionId),
+    Client(ClientKey, SubmissionId, Arrival),
     Peer(PeerId),
+}
+
+impl Submitter {
+    fn get_arrival(self) -> Option<Arrival> {
+        match self {
+            Self::Client(.., arrival) => Some(arrival),
+            Self::Peer(_) => None,
+        }
+    }
 }
 
 impl From<Submitter> for Source {
     fn from(submitter: Submitter) -> Self {
         match submitter {
-            Submitter::Client(client, _) => Self::Client(client),
+            Submitter::Client(client, ..) => Self::Client(client),
             Submitter::Peer(peer) => Self::Peer(peer),
         }
     }
@@ -113,7 +122,7 @@ pub(super) struct ScriptChecks {
     /// The transactions of the queued and running admissions.
     unadmitted: HashMap<(Source, TransactionId), Arc<VerifiedTransaction>>,
     /// The newest of them that spends each input.
-    unadmitted_spenders: HashMap<(Source, OutputReference), TransactionId>,
+    unadmitted_spenders: HashMap<(Source, OutputReference), (TransactionId, Option<Arrival>)>,
     /// Those of clients that have no answer yet, each with the time of its refusal.
     unanswered: BTreeMap<(SubmissionId, TransactionId), (Timestamp, Arc<VerifiedTransaction>)>,
     /// The newest job for admissions, and from when it overtakes bundles.
@@ -180,29 +189,40 @@ impl ScriptChecks {
         transaction.has_plutus_scripts() && !self.passed.contains(&get_check_key(transaction))
     }
 
-    /// Returns whether a parent or a rival of `transaction` from the same `source` awaits its admission.
+    /// Returns whether a parent or an earlier rival of `transaction` from the same source awaits its admission.
     fn has_unadmitted_predecessor(
         &self,
-        source: Source,
+        submitter: Submitter,
         transaction: &VerifiedTransaction,
     ) -> bool {
+        let source = submitter.into();
         transaction.iter_dependencies().any(|input| {
             self.unadmitted
                 .contains_key(&(source, input.transaction_id))
-                || self.unadmitted_spenders.contains_key(&(source, *input))
+                || (self.unadmitted_spenders.get(&(source, *input)))
+                    .is_some_and(|(_, arrival)| *arrival <= submitter.get_arrival())
         })
     }
 
-    fn insert_unadmitted(&mut self, source: Source, transaction: &Arc<VerifiedTransaction>) {
+    /// Returns whether the client of a queued or running admission has been refused at its timeout.
+    fn is_answered(&self, submitter: Submitter, transaction_id: TransactionId) -> bool {
+        match submitter {
+            Submitter::Client(_, id, _) => !self.unanswered.contains_key(&(id, transaction_id)),
+            Submitter::Peer(_) => false,
+        }
+    }
+
+    fn insert_unadmitted(&mut self, submitter: Submitter, transaction: &Arc<VerifiedTransaction>) {
+        let (source, arrival) = (submitter.into(), submitter.get_arrival());
         let (id, inputs) = (transaction.id(), transaction.inputs().iter());
         self.unadmitted.insert((source, id), transaction.clone());
-        (self.unadmitted_spenders).extend(inputs.map(|input| ((source, *input), id)));
+        (self.unadmitted_spenders).extend(inputs.map(|input| ((source, *input), (id, arrival))));
     }
 
     fn remove_unadmitted(&mut self, source: Source, transaction: &VerifiedTransaction) {
         self.unadmitted.remove(&(source, transaction.id()));
         for key in transaction.inputs().iter().map(|input| (source, *input)) {
-            if self.unadmitted_spenders.get(&key) == Some(&transaction.id()) {
+            if (self.unadmitted_spenders.get(&key)).is_some_and(|(id, _)| *id == transaction.id()) {
                 self.unadmitted_spenders.remove(&key);
             }
         }
@@ -261,16 +281,19 @@ impl Mempool {
         let ancestors = self.list_unchecked_ancestors(effects, transaction);
         if !self.scripts.is_unchecked(transaction)
             && ancestors.is_empty()
-            && !self.scripts.has_unadmitted_predecessor(source, transaction)
+            && !self
+                .scripts
+                .has_unadmitted_predecessor(submitter, transaction)
             || self.views.find_batch(&transaction.id()).is_some()
         {
             return false;
         }
-        if let Submitter::Client(_, id) = submitter {
+        if let Submitter::Client(_, id, _) = submitter {
             let value = (effects.now + ANSWER_TIMEOUT, transaction.clone());
             self.scripts
                 .unanswered
-                .insert((id, transaction.id()), value);
+                .entry((id, transaction.id()))
+                .or_insert(value);
         }
         let wait = self
             .flow
@@ -292,7 +315,7 @@ impl Mempool {
                 Request::Admission(submitter, transaction.clone(), effects.now + MAX_BACKLOG),
                 work,
             );
-            self.scripts.insert_unadmitted(source, transaction);
+            self.scripts.insert_unadmitted(submitter, transaction);
             self.start_script_jobs(effects);
         } else {
             self.counters.refused += 1;
@@ -438,6 +461,7 @@ impl Mempool {
                 (Request::Admission(submitter, ..), result) => {
                     self.scripts.remove_unadmitted(source, &transaction);
                     if self.has_input_arrived(&result)
+                        && !self.scripts.is_answered(submitter, transaction.id())
                         && self.defer_admission(effects, submitter, &transaction)
                     {
                         continue;
@@ -482,7 +506,7 @@ impl Mempool {
         result: Result<Arc<VerifiedTransaction>, (Arc<VerifiedTransaction>, SubmitError)>,
     ) {
         let (Ok(transaction) | Err((transaction, _))) = &result;
-        if let Submitter::Client(_, id) = submitter
+        if let Submitter::Client(_, id, _) = submitter
             && self
                 .scripts
                 .unanswered
@@ -492,11 +516,16 @@ impl Mempool {
             return;
         }
         match (submitter, result) {
-            (Submitter::Client(client, id), Ok(transaction)) => self.finish_submission(
+            (Submitter::Client(client, id, arrival), Ok(transaction)) => self.finish_submission(
                 effects,
-                Submission::new(effects.now, id, client, transaction),
+                Submission {
+                    id,
+                    client,
+                    arrival,
+                    transaction,
+                },
             ),
-            (Submitter::Client(_, id), Err((transaction, error))) => {
+            (Submitter::Client(_, id, _), Err((transaction, error))) => {
                 self.refuse_submission(effects, id, &transaction, error)
             }
             (Submitter::Peer(peer), Ok(transaction)) => {

@@ -210,7 +210,7 @@ impl TestNode {
         }
     }
 
-    fn run_job(&mut self, job: Job) {
+    pub fn run_job(&mut self, job: Job) {
         let JobResult::Mempool(result) = self.store.run_job(job) else {
             panic!("unexpected job result")
         };

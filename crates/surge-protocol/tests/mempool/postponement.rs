@@ -70,3 +70,65 @@ fn a_submission_whose_script_job_is_starved_is_refused_once_and_never_admitted()
     assert_eq!(node.answers.len(), 1);
     assert!(!node.has_admission(&mint));
 }
+
+#[test]
+fn a_refused_submission_is_not_admitted_when_its_parent_arrives_during_its_script_job() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(1);
+    let mint = crate::scripts::create_child_mint(&network, &parent);
+    (node.mempool).submit(
+        &mut node.effects,
+        SubmissionId(1),
+        ClientKey(0),
+        mint.clone(),
+    );
+    let outputs = Vec::from_iter(std::iter::from_fn(|| node.effects.poll_output()));
+    node.advance_seconds(3);
+    node.submit_transaction(&parent).unwrap();
+    for output in outputs {
+        if let Output::Job(job) = output {
+            node.run_job(job);
+        }
+    }
+    node.advance_seconds(1);
+    assert!(!node.has_admission(&mint), "the refused mint was admitted");
+    assert!(matches!(
+        node.answers[..],
+        [Err(SubmitError::Overloaded { .. })]
+    ));
+}
+
+#[test]
+fn a_batch_keeps_its_order_between_the_script_queue_and_the_work_budget() {
+    let network = create_network();
+    let mut batch = Vec::from_iter((1..40).map(|index| create_costly(&network, index)));
+    let mut parent = crate::scripts::create_child_mint(&network, batch.last().unwrap());
+    batch.push(parent.clone());
+    for _ in 0..4 {
+        let builder = network.funds[3_000..3_400]
+            .iter()
+            .fold(begin_child(&[&parent]), |builder, (reference, output)| {
+                builder.add_reference_input(*reference, output)
+            });
+        parent = network.sign_transaction(builder);
+        batch.push(parent.clone());
+    }
+    batch.extend((40..80).map(|index| create_costly(&network, index)));
+    batch.push(network.sign_transaction(begin_child(&[&parent])));
+    let answers = submit_batch(&mut TestNode::new(&network), batch.clone());
+    assert_eq!(answers.iter().flatten().count(), batch.len(), "{answers:?}");
+}
+
+#[test]
+fn a_spender_waits_for_the_earlier_readers_of_its_input() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let mut batch = Vec::from_iter((0..60).map(|index| create_costly(&network, index)));
+    batch.push(network.create_payment(3_000));
+    submit_batch(&mut node, batch.clone());
+    assert!(
+        node.list_pending() == collect_ids(&batch),
+        "the order differs"
+    );
+}

@@ -41,11 +41,13 @@ pub fn create_mints(network: &TestNetwork) -> [Transaction; 2] {
 /// Returns a payment, and a transaction with a script that spends its change.
 fn create_script_child(network: &TestNetwork) -> [Transaction; 2] {
     let parent = network.create_payment(0);
-    let (reference, output) = parent.iter_outputs().last().unwrap();
-    let builder = TransactionBuilder::new().add_input(reference, &output.to_output());
-    let child =
-        network.sign_transaction(CostlyScript::create_succeeding(UNITS).add_to(builder, reference));
-    [parent, child]
+    [parent.clone(), create_child_mint(network, &parent)]
+}
+
+pub fn create_child_mint(network: &TestNetwork, parent: &Transaction) -> Transaction {
+    let (collateral, _) = parent.iter_outputs().last().unwrap();
+    let script = CostlyScript::create_succeeding(UNITS);
+    network.sign_transaction(script.add_to(begin_child(&[parent]), collateral))
 }
 
 pub fn create_bundle(
