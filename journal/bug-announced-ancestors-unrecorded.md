@@ -12,4 +12,4 @@
 
 **Tests.** `announced_ancestors_are_stored_although_the_work_budget_is_empty` fails without the fix. `announced_ancestors_are_stored_although_they_exceed_a_full_work_budget` covers the continuation.
 
-**What remains.** An ancestor whose bundle is not in memory is still skipped.
+**What remains.** An ancestor whose bundle is not in memory is still skipped (`an_announced_parent_is_stored_although_its_bundle_is_only_on_disk`, an expected failure). A running node reads that bundle back when the EB is lost, but a restarted one does not. No fix was tried.

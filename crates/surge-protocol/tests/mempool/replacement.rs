@@ -177,9 +177,10 @@ fn descendants_hold_their_inputs_while_a_rollback_exhausts_the_revalidation_budg
         node.submit_transaction(transaction).unwrap();
         node.advance_step();
     }
-    node.announce_endorser_block(
-        &network.create_endorser_block(node.get_slot(), &[create_bid(&network, 0, 200)]),
-    );
+    let data = network.create_endorser_block(node.get_slot(), &[create_bid(&network, 0, 200)]);
+    // Reading that bundle from disk would revalidate every descendant, and not only the root.
+    node.add_bundle(data.bundles[0].clone());
+    node.announce_endorser_block(&data);
     node.roll_back_chain();
     let listed_count = node.list_pending().len();
     assert!(listed_count < chain.len() - 10, "the budget sufficed");
