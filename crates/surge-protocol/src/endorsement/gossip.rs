@@ -51,6 +51,8 @@ pub(super) struct PeerState {
     pub probe: Option<Probe>,
     /// Pays for the replies to the peer's probes.
     pub probe_allowance: TokenBucket,
+    /// The nonce of the peer's newest probe, until `probe_allowance` permits the reply.
+    pub unanswered_nonce: Option<u64>,
     /// When the peer's next request may be served.
     next_serve_time: Timestamp,
     /// Unverified follow-ups whose anchor is unknown, oldest first.
@@ -63,6 +65,7 @@ impl Endorsement {
             connection_time: effects.now,
             probe: None,
             probe_allowance: create_probe_allowance(),
+            unanswered_nonce: None,
             next_serve_time: effects.now,
             unanchored_follow_ups: VecDeque::new(),
         };

@@ -264,6 +264,7 @@ impl Endorsement {
             self.is_dirty = true;
         }
         self.request_missing_ancestor(effects);
+        self.answer_delayed_probes(effects);
         self.send_probe(effects);
         self.decide_votes(effects);
     }

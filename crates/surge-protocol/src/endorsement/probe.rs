@@ -5,7 +5,9 @@ use std::time::Duration;
 use rand::{Rng, seq::IteratorRandom};
 use surge_consensus::Timestamp;
 
-use super::{Endorsement, EndorsementMessage, voting::VoteState, wait::RoundTrip};
+use super::{
+    Endorsement, EndorsementMessage, gossip::PeerState, voting::VoteState, wait::RoundTrip,
+};
 use crate::{Effects, PeerId, Priority, VersionedMessage, token_bucket::TokenBucket};
 
 /// After this long without a reply, a further peer gets a probe.
@@ -23,6 +25,16 @@ pub(super) struct Probe {
     /// Random, so that a peer cannot reply before it has received the probe.
     nonce: u64,
     send_time: Timestamp,
+}
+
+impl PeerState {
+    fn send_probe_reply(&mut self, effects: &mut Effects, peer: PeerId) {
+        let has_allowance = |_: &mut u64| self.probe_allowance.try_take(effects.now, 1);
+        if let Some(nonce) = self.unanswered_nonce.take_if(has_allowance) {
+            let reply = EndorsementMessage::ProbeReply(nonce);
+            effects.send(peer, Priority::Control, reply);
+        }
+    }
 }
 
 impl Endorsement {
@@ -61,14 +73,16 @@ impl Endorsement {
     }
 
     pub(super) fn answer_probe(&mut self, effects: &mut Effects, peer: PeerId, nonce: u64) {
-        if let Some(state) = self.peers.get_mut(&peer)
-            && state.probe_allowance.try_take(effects.now, 1)
-        {
-            effects.send(
-                peer,
-                Priority::Control,
-                EndorsementMessage::ProbeReply(nonce),
-            );
+        if let Some(state) = self.peers.get_mut(&peer) {
+            state.unanswered_nonce = Some(nonce);
+            state.send_probe_reply(effects, peer);
+        }
+    }
+
+    /// A peer never repeats a probe, so the rate limit delays its newest one instead of dropping it.
+    pub(super) fn answer_delayed_probes(&mut self, effects: &mut Effects) {
+        for (&peer, state) in &mut self.peers {
+            state.send_probe_reply(effects, peer);
         }
     }
 

@@ -290,3 +290,18 @@ fn every_probe_of_a_correct_peer_is_answered() {
         harness.run_for_ms(100);
     }
 }
+
+#[test]
+fn newest_probe_above_the_rate_limit_is_answered_later() {
+    const LAST_NONCE: u64 = 100;
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    for nonce in 0..=LAST_NONCE {
+        harness.send_message(EndorsementMessage::Probe(nonce));
+    }
+    harness.endorsement_messages.clear();
+    harness.run_for_ms(1_000);
+    assert!(matches!(
+        harness.endorsement_messages[..],
+        [(_, EndorsementMessage::ProbeReply(LAST_NONCE))]
+    ));
+}
