@@ -20,6 +20,12 @@ impl Chain {
         justified.block == self.base || justified.height <= self.view.confirmed.height
     }
 
+    /// Returns whether a quorum has signed another state hash for an unconfirmed block. That
+    /// still holds once the checkpoints have passed the executed blocks.
+    pub fn has_state_mismatch(&self) -> bool {
+        self.mismatch_height > Some(self.view.confirmed.height)
+    }
+
     /// Lists a nominee that the selected chain omits, after its descendants.
     pub(super) fn list_nominee_targets(&self) -> Vec<BlockHash> {
         let descendants = (self.missing_nominee.iter())
@@ -83,6 +89,15 @@ impl Chain {
             self.events
                 .push_back(ChainEvent::ViewChanged(self.view.clone()));
         }
+        for checkpoint in [justified, finalized, pending_finalized, older_finalized] {
+            if let Some(block) = self.view.get_block(checkpoint.height)
+                && block.hash == checkpoint.block
+                && (checkpoint.state_hash).is_some_and(|hash| hash != block.state_hash)
+            {
+                self.mismatch_height = self.mismatch_height.max(Some(block.height));
+            }
+        }
+        let final_height = final_height.filter(|_| !self.has_state_mismatch());
         // Two may overlap, because a slow disk takes longer than a round for one.
         let written_height = match self.confirmations.make_contiguous() {
             [] => Some(self.view.confirmed.height),

@@ -112,6 +112,8 @@ pub(crate) struct Chain {
     required_history: RequiredHistory,
     /// The nominee, while the selected chain omits it.
     missing_nominee: Option<BlockHash>,
+    /// The greatest height at which a checkpoint had another state hash than the executed block.
+    mismatch_height: Option<Height>,
     /// Oldest first.
     confirmations: VecDeque<Confirmation>,
     flatten_job: JobId,
@@ -147,6 +149,7 @@ impl Chain {
             replay_mode: ReplayMode::Running,
             required_history: RequiredHistory::new(&config, required_blocks, &recovered.headers),
             missing_nominee: None,
+            mismatch_height: None,
             confirmations: VecDeque::new(),
             flatten_job: JobId::default(),
             next_prune_time: now,

@@ -158,7 +158,9 @@ impl Node {
             .run_periodic_checks(effects, tip, self.pool_keys.as_ref(), has_pending_before);
         let problems = [
             self.clock.find_problem(),
-            self.finality.find_problem(self.chain.view()),
+            (self.chain.has_state_mismatch())
+                .then_some(crate::Problem::StateHashMismatch)
+                .or_else(|| self.finality.find_problem(self.chain.view())),
             self.sync.get_problem(),
             self.finality.find_cool_down(),
             self.own_blocks.find_problem(effects.now),

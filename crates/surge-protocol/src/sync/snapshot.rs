@@ -202,7 +202,9 @@ impl SnapshotSync {
         let (now, limits, tip_height) =
             (effects.now, effects.limits.sync, chain.view().tip().height);
         let offer_deadline = self.offer_deadline.take();
-        let ancestry = chain.split_ancestry(&finality.justified().block);
+        // A snapshot would confirm the executed blocks below it.
+        let ancestry = (chain.split_ancestry(&finality.justified().block))
+            .filter(|_| !chain.has_state_mismatch());
         if ancestry.is_none() || self.replay_progress.0 != tip_height {
             self.replay_progress = (tip_height, now);
         }

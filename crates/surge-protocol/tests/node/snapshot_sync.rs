@@ -526,3 +526,73 @@ fn snapshot_of_large_outputs_is_not_abandoned_while_it_fills_the_link() {
     );
     assert!(fixture.harness.get_metric("skipped_blocks_total", None) > 0);
 }
+
+/// Certifies another state hash for height 1, and then finalizes a block that the node cannot replay.
+fn create_diverged_fixture() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.harness.serve_chain(&fixture.blocks[..1]);
+    fixture.harness.announce_tip(&fixture.blocks[0]);
+    let mut link = create_proof(
+        &fixture.harness.network,
+        &fixture.blocks[0],
+        fixture.round - 2,
+        2,
+    )
+    .link;
+    link.source.state_hash = Some(Hash32::default());
+    link.target.state_hash = link.source.state_hash;
+    let certificate = certify_link(&fixture.harness.network, link, 0..2);
+    fixture
+        .harness
+        .send_message(create_status(Some(certificate)));
+    fixture.harness.run_for_ms(100);
+    assert!(
+        fixture
+            .harness
+            .readiness
+            .problems()
+            .contains(&Problem::StateHashMismatch)
+    );
+
+    fixture.harness.serve_chain(&fixture.blocks);
+    fixture
+        .harness
+        .announce_tip(&fixture.blocks[SNAPSHOT_HEIGHT]);
+    fixture.send_certificate(2, SNAPSHOT_HEIGHT);
+    fixture.harness.run_for_ms(30_000);
+    fixture
+}
+
+#[test]
+fn diverged_node_confirms_no_block_for_a_snapshot() {
+    let harness = create_diverged_fixture().harness;
+    assert_eq!(harness.view.confirmed.height, 0);
+    assert!(!harness.job_names.contains(&"restore_snapshot"));
+    assert!(
+        harness
+            .readiness
+            .problems()
+            .contains(&Problem::StateHashMismatch)
+    );
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the node confirmed a block with another state hash")]
+    fn diverged_node_confirms_no_block_for_a_snapshot_after_a_restart() {
+        let Fixture {
+            mut harness,
+            blocks,
+            ..
+        } = create_diverged_fixture();
+        assert_eq!(harness.view.confirmed.height, 0);
+        harness.restart_node(true, ChainPoint::from(&*blocks[SNAPSHOT_HEIGHT]));
+        harness.run_for_ms(30_000);
+        assert_eq!(
+            harness.view.confirmed.height, 0,
+            "the node confirmed a block with another state hash"
+        );
+    }
+}
