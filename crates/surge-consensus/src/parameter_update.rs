@@ -57,8 +57,10 @@ impl Parameters {
                 })?,
         };
         let upgraded = self.clone().with_version(version);
-        // Only software that implements `version` knows its parameters and their limits.
-        if !version.is_supported() {
+        // Only software that implements `version` knows its parameters and their limits. Older
+        // software has the result in its state for an epoch, so from version 4 on all ignore them.
+        let is_activation = version > self.protocol_version && version >= ProtocolVersion::V4;
+        if is_activation || !version.is_supported() {
             return Ok(upgraded);
         }
         let mut fields = serde_json::to_value(upgraded).map_err(GenesisError::from)?;

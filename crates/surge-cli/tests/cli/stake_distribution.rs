@@ -51,7 +51,8 @@ fn start_node(
             "/v1/committee" => json!({"snapshot_index": 0, "total_stake": 5, "seats": seats}),
             "/api/v0/genesis" => json!({"epoch_length": EPOCH_LENGTH_SLOTS}),
             "/v1/status" => status.clone(),
-            "/v1/parameters" => parameters.clone(),
+            // Slot 2000 is the deadline of an endorsement for epoch 3.
+            "/v1/parameters" | "/v1/parameters?slot=2000" => parameters.clone(),
             _ => return Response::Default,
         })
     })
@@ -125,4 +126,14 @@ fn a_proposal_of_an_unknown_version_is_refused() {
             expected_code,
         );
     }
+}
+
+#[test]
+fn a_proposal_of_a_version_with_another_change_is_refused() {
+    let wallet = StubWallet::new();
+    wallet.create_pool();
+    let url = start_node(&wallet, 1, Some(1));
+    let arguments = "pool endorse --dir pool --epoch 3 ledger.fee_per_byte=40 protocol_version=4";
+    let output = wallet.run_command(&url, arguments, 2);
+    assert!(output.contains("without other changes"), "{output}");
 }

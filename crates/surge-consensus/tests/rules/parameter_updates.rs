@@ -186,3 +186,24 @@ fn parameters_let_each_lane_carry_the_costliest_transaction() {
         );
     }
 }
+
+#[test]
+fn proposal_that_activates_version_4_changes_nothing_else() {
+    let parameters = Parameters::new(ChainRule::Pipelined).with_version(ProtocolVersion::V3);
+    let changes = [
+        ("protocol_version".into(), 4),
+        ("ledger.fee_per_byte".into(), 45),
+    ]
+    .into();
+    // A release without version 4 has this result in the state of the preceding epoch.
+    let upgraded = parameters.apply_changes(&changes).unwrap();
+    assert_eq!(upgraded, parameters.with_version(ProtocolVersion::V4));
+    assert_eq!(
+        upgraded
+            .apply_changes(&changes)
+            .unwrap()
+            .ledger
+            .fee_per_byte,
+        45
+    );
+}

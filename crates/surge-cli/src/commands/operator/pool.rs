@@ -342,6 +342,10 @@ async fn endorse_proposal(proposal: ParameterProposal, signers: Signers) -> Resu
         "protocol_version={version} would stop every node of this release, which implements versions up to {}; Cardano's version is ledger.protocol_version",
         ProtocolVersion::LATEST
     );
+    ensure!(
+        version == parameters.protocol_version || proposal.changes.len() == 1,
+        "endorse protocol_version={version} without other changes, which a release without that version ignores; endorse those for a later epoch"
+    );
     let action = StakeAction::UpdatePool {
         pool_id: secrets.keys.pool_id,
         update: PoolUpdate::Endorsement(proposal),
