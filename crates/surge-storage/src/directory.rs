@@ -11,7 +11,8 @@ use crate::error::{Result, StorageError};
 use crate::reader::require;
 
 const FORMAT_FILE_NAME: &str = "format";
-const FORMAT_VERSION: u32 = 4;
+/// Version 5 has the layout of version 4, and may hold a state of protocol version 4.
+const FORMAT_VERSION: u32 = 5;
 /// The oldest version that a start migrates.
 const MIN_FORMAT_VERSION: u32 = 2;
 
@@ -124,6 +125,14 @@ impl Directory {
         replace_file(&self.root.join(FORMAT_FILE_NAME), |file| {
             Ok(file.write_all(&bytes)?)
         })
+    }
+
+    /// Like [`Self::write_format`], but needs no free space if the format is already the current one.
+    pub fn upgrade_format(&self) -> Result<()> {
+        if fs::read(self.root.join(FORMAT_FILE_NAME))? != codec::encode(&self.format) {
+            self.write_format()?;
+        }
+        Ok(())
     }
 
     /// Returns the file whose presence makes the next start set the store aside.

@@ -48,6 +48,7 @@ impl Opener {
             let (writer, mut state) = self.open_store(&replica)?;
             state.committed_ebs = writer.committed_ebs.read_ebs()?;
             let replica = self.update_replica(replica, &writer, false)?;
+            self.directory.upgrade_format()?;
             Ok((writer, replica, state))
         };
         match open_or_create() {

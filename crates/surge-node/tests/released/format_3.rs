@@ -85,3 +85,24 @@ fn failed_migration_leaves_format_3_and_an_interrupted_one_is_repeated() {
     std::fs::copy(path.join("format"), other_path.join("format")).unwrap();
     other.check_store(other_path);
 }
+
+/// The program of format 4 would take a state of protocol version 4 for a corrupt one.
+#[test]
+fn start_raises_format_4_to_5() {
+    use surge_crypto::{Hash32, codec};
+
+    let node = ReleasedNode::unpack(RELEASE);
+    let path = &node.config.data_directory;
+    node.check_store(path);
+    let encode_format = |version: u32| {
+        let genesis_hash: Hash32 = RELEASE.genesis_hash.parse().unwrap();
+        let checksum = Hash32::digest(&codec::encode(&(version, genesis_hash)));
+        codec::encode(&(version, genesis_hash, checksum))
+    };
+    std::fs::write(path.join("format"), encode_format(4)).unwrap();
+    node.check_store(path);
+    assert_eq!(
+        std::fs::read(path.join("format")).unwrap(),
+        encode_format(5)
+    );
+}
