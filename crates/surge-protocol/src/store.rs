@@ -251,9 +251,8 @@ impl From<&AppliedBlock> for ConfirmedBlock {
             header: block.header.clone(),
             state_hash: block.state_hash,
             endorser_blocks: endorser_blocks.collect(),
-            void_ebs: block
-                .is_void()
-                .then(|| block.iter_manifests().map(Manifest::hash).collect()),
+            void_ebs: (block.void_body.as_ref())
+                .map(|void| void.manifests.iter().map(Manifest::hash).collect()),
             transaction_count: block
                 .diffs()
                 .map(|diff| diff.transaction_ids().len() as u64)
