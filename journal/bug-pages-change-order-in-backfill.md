@@ -36,7 +36,10 @@ skipped outputs at height 0, so it makes the sorted range start there.
 **Limits.** Pages from two nodes can differ while one of them has the provisional order
 (expected failure `pages_of_two_nodes_under_one_block_form_one_list_during_a_backfill`). Pages without `?block=` can mix the
 orders across a restart that follows the backfill, and under `/v1` if a second program of one client starts the same list, or the pages are
-not consecutive, just as the order changes.
+not consecutive, just as the order changes. A further reviewing tester, a model, showed one case that this mechanism adds: a client reads page 1 during
+the backfill, and within 10 minutes starts a new list whose page 2 arrives before its page 1 (expected failure
+`v1_pages_without_a_block_form_one_list_in_any_request_order_after_a_backfill`). The node receives the same requests from a client that finishes its list and then
+starts a pinned one, so it cannot serve both. Pinned pages take precedence, because they are the remedy for the other case.
 
 No fix for two nodes keeps the other promises. A documented request has only a block and an offset, so two nodes agree only if
 the order is a function of what both have:

@@ -204,3 +204,23 @@ async fn the_provisional_order_of_a_store_of_format_2_starts_at_the_genesis() {
         .select_unordered_heights(&fixture.database, fixture.view.tip());
     assert_eq!(heights.unwrap(), 0..68);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "pages without a block omit outputs")]
+    async fn v1_pages_without_a_block_form_one_list_in_any_request_order_after_a_backfill() {
+        let mut fixture = Fixture::start().await;
+        let blocks = fixture.skip_payments();
+        fixture.get_page("/v1", 1, "").await;
+        for block in &blocks {
+            fixture.backfill_block(block).await;
+            fixture.include_transactions(&[]);
+        }
+        let second = fixture.get_page("/v1", 2, "").await;
+        let first = fixture.get_page("/v1", 1, "").await;
+        let omitted_count = count_omitted([&first, &second], &blocks);
+        assert_eq!(omitted_count, 0, "pages without a block omit outputs");
+    }
+}
