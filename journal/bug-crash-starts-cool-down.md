@@ -7,33 +7,21 @@ With all stake connected again, every node reported `cool_down`.
 
 **Cause.** The pool saw what a withholding attack shows: a late nomination that it had signed, whose nominee its chain omitted.
 
-**Fix.** A pool knows one thing that tells the cases apart: its last signature before the start was in that round. It keeps that round in its signing record. The cool-down for that nomination is suspended while the
-return has cost the chain at most 32 blocks, and the next timely nomination ends it. A pool has one exemption for the duration of a cool-down.
+**Not fixed.** An exemption was built, passed the tester's script, and was removed, because it weakens settlement by depth. It is at 86ee87e.
+
+A pool knows one thing that an attack does not cause: its last signature before the start was in that round. But a withholder can wait for such a crash, or cause it. Every reversal that starts no cool-down
+adds the blocks that it discards to the adversary's free lead of 128.
 
 | Option | Verdict |
 |---|---|
 | End the cool-down once a quorum is on the nominee's chain | Rejected: that holds after every successful attack too |
 | Exempt every nomination from before a start | Rejected: a withholder can wait for any later restart |
-| Exempt the round of the crash, whatever the return costs | Built first. With crashes in the right rounds, the model permits three reversals of 128 blocks. That lowers the bound of settlement by depth to 41.0%, below Cardano's 42.1% |
-| The same, for a loss of at most 32 blocks | Chosen: 192 blocks in all, which gives 42.2%. Without a crash in such a round, it stays at 42.6% |
+| Exempt the round of the crash, once per cool-down | Built. Chosen crashes permit three reversals, which lowers the stake bound from 42.6% to 41.0%, below Cardano's 42.1% |
+| The same, if the return costs at most 32 blocks | Built. A tester, a model, evaded the limit with old blocks that are released late |
+| The same, if the pool returns within 8 block intervals | Built. The lead is about 200 blocks, which still lowers the bound to 42.2% |
 
-The bounds are calculated, with the Chernoff bound of a block race at a risk of 10⁻⁹.
+The bounds are calculated, with the Chernoff bound of a block race at a risk of 10⁻⁹. A pool that a partition cuts off from the certificate, without a crash, receives exactly what the victim of a withholder does.
 
-**Model check.** `checkpoint_model/cool_down.rs` gives 49% of stake every fork, the choice of signers, and the choice of crashes. In twelve rounds (144,797 states), the chain never loses more than 128 blocks plus 32 for
-each round with a crash, nor more than 192. Removing the cool-down, the exemption or either of its limits gives a counterexample.
+**Model check.** `checkpoint_model/cool_down.rs` gives 49% of stake every fork, the choice of signers, and the choice of crashes. In twelve rounds, the cool-down permits one reversal. With the exemption, it finds a second.
 
-Both scenarios `attacks/withhold-checkpoints-*` kept every promise (simulated, seed 1, 10 and 5 nodes). Their deepest rollbacks were 21 blocks at 30% and 323 at 40%. Neither has a crash.
-The tester's script passed once with and once without its trigger.
-
-**Review.** A tester, a model, showed that old blocks that are released late satisfy the limit of 32, although they discard the honest blocks forged since. The exemption now ends for good unless the chain has the nominee and meets
-the limit within 8 block intervals (`old_blocks_that_arrive_late_do_not_restore_a_crash_exemption`). Honest pools gain about 4 blocks in that time, which the model omits: 200 in all still gives 42.2%. Exemptions are now
-twice the mean time of a cool-down apart, because an attack halves the chain's growth.
-
-**Still open.** The cool-down stays if the fork leads by over 32 blocks, or if a partition or a pause, and no crash, keeps the certificate from over 25% of stake. A pool that is cut off receives the same
-messages at the same times as the victim of a withholder, so any rule that spares it also lowers the bound for an adversary that needs no crash.
-`pool_that_a_partition_cut_off_from_a_certificate_nominates_again` is an expected failure.
-
-**Cost.** An optional fifth field in the signing record, and one write of it after such a crash.
-
-**Tests.** `pool_that_missed_a_certificate_in_a_crash_nominates_again_after_a_partition` failed before. `crash_exemption_survives_a_second_restart_and_covers_one_reversal` and
-`crash_exempts_no_reversal_that_shortens_the_chain_by_more_than_the_limit` show the limits.
+**Tests.** `pool_that_missed_a_certificate_in_a_crash_nominates_again_after_a_partition` and `pool_that_a_partition_cut_off_from_a_certificate_nominates_again` are expected failures.

@@ -31,7 +31,7 @@ use crate::{
 pub const NOMINEE_WEIGHT: Height = 128;
 
 /// A link over more rounds has no nominee, so that pools agree on it even if their chains differ.
-pub(crate) const MAX_RENEWAL_DISTANCE: Round = 2;
+const MAX_RENEWAL_DISTANCE: Round = 2;
 
 /// A block as a candidate for finality in one round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]

@@ -52,7 +52,6 @@ mod chain;
 mod checkpoint;
 mod committee;
 mod config;
-mod crash_exemption;
 mod endorser_block;
 mod format;
 mod genesis;
@@ -89,7 +88,6 @@ pub use checkpoint::{
 };
 pub use committee::{Committee, Seat};
 pub use config::ChainConfig;
-pub use crash_exemption::{CrashExemption, MAX_EXEMPT_HEIGHT_LOSS};
 pub use endorser_block::{EbData, EbError, EbWriteSet, ValidatedEb, validate_endorser_block};
 pub use format::FormatError;
 pub use genesis::{GENESIS_VERSION, Genesis, GenesisError};

@@ -4,41 +4,21 @@
 //! pools, which they choose. They publish or withhold it, win every fork above the public nominee,
 //! and choose the rounds in which signers crash. The honest pools are connected.
 
-use stateright::{Checker, HasDiscoveries, Model, Property};
-use surge_consensus::{
-    CheckpointLink, CrashExemption, FinalityState, Height, MAX_EXEMPT_HEIGHT_LOSS, NOMINEE_WEIGHT,
-    Round,
-};
+use stateright::{Checker, Model, Property};
+use surge_consensus::{CheckpointLink, FinalityState, Round};
 use surge_ledger::ProtocolVersion;
 
 use crate::{GENESIS_HASH, get_block_hash, list_checkpoints};
 
 /// A reversal takes three rounds, so this permits four.
 const ROUND_COUNT: Round = 12;
-const COOL_DOWN_END_ROUND: Round = ROUND_COUNT + 1;
 
-const CRASH_BOUND: &str =
-    "the chain loses one nominee weight, and one exempt loss per round with a crash";
-const TOTAL_BOUND: &str =
-    "no schedule of crashes permits over two exempt losses besides that weight";
-const LIVENESS: &str = "no pool cools down for a first, small reversal after a crash";
+const ONE_REVERSAL: &str = "withheld nominations revert the chain at most once";
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Rule {
-    LateNominationStartsCoolDown,
-    CrashIsExempt,
-    OneExemptionPerCoolDown,
-    ExemptLossIsSmall,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Pool {
     is_in_cool_down: bool,
-    exemption: CrashExemption,
-    /// The reversals whose certificates have this pool's signature.
-    reversal_count: u8,
-    /// The small ones of them in whose round it crashed.
-    crash_count: u8,
+    has_used_exemption: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -48,12 +28,12 @@ struct State {
     pools: [Pool; 3],
     /// Each withheld link with a new nominee, and the index of the pool that did not sign it.
     withheld: Vec<(CheckpointLink, usize)>,
-    lost_height: Height,
-    crash_round_count: u64,
+    reversal_count: u8,
 }
 
 struct CoolDownModel {
-    removed_rule: Option<Rule>,
+    /// A rejected rule: a pool skips the cool-down once if it crashed in the round of the nomination.
+    has_crash_exemption: bool,
 }
 
 impl State {
@@ -81,27 +61,12 @@ fn changes_nominee(finality: FinalityState, link: &CheckpointLink) -> bool {
 }
 
 impl CoolDownModel {
-    fn revert_pool(&self, pool: &mut Pool, link: &CheckpointLink, has_crashed: bool, loss: Height) {
-        pool.reversal_count += 1;
-        pool.crash_count += u8::from(has_crashed && loss <= MAX_EXEMPT_HEIGHT_LOSS);
-        if self.removed_rule == Some(Rule::OneExemptionPerCoolDown) {
-            pool.exemption = CrashExemption::default();
+    fn revert_pool(&self, pool: &mut Pool, has_crashed: bool) {
+        if self.has_crash_exemption && has_crashed && !pool.has_used_exemption {
+            pool.has_used_exemption = true;
+        } else {
+            pool.is_in_cool_down = true;
         }
-        if has_crashed && self.removed_rule != Some(Rule::CrashIsExempt) {
-            (pool.exemption).record_crash(link.target.round, link.source.round);
-        }
-        (pool.exemption).record_cool_down(
-            link.target.round,
-            COOL_DOWN_END_ROUND,
-            0,
-            NOMINEE_WEIGHT,
-        );
-        let remaining_height = match self.removed_rule {
-            Some(Rule::ExemptLossIsSmall) => NOMINEE_WEIGHT,
-            _ => NOMINEE_WEIGHT - loss,
-        };
-        pool.is_in_cool_down |= self.removed_rule != Some(Rule::LateNominationStartsCoolDown)
-            && !pool.exemption.is_active(|_| remaining_height);
     }
 }
 
@@ -118,24 +83,20 @@ impl Model for CoolDownModel {
             },
             pools: Default::default(),
             withheld: Vec::new(),
-            lost_height: 0,
-            crash_round_count: 0,
+            reversal_count: 0,
         }]
     }
 
     fn actions(&self, state: &State, successors: &mut Vec<State>) {
         let late = (state.withheld.iter()).filter(|(link, _)| state.round > link.target.round + 1);
-        let losses = [MAX_EXEMPT_HEIGHT_LOSS, NOMINEE_WEIGHT];
-        for ((link, absent_index), loss) in late.flat_map(|entry| losses.map(|loss| (entry, loss)))
-        {
+        for (link, absent_index) in late {
             for crashes in [[false, false], [false, true], [true, false], [true, true]] {
                 let mut successor = state.clone();
                 let signers = (0..3).filter(|index| index != absent_index);
                 for (index, has_crashed) in signers.zip(crashes) {
-                    self.revert_pool(&mut successor.pools[index], link, has_crashed, loss);
+                    self.revert_pool(&mut successor.pools[index], has_crashed);
                 }
-                successor.lost_height += loss;
-                successor.crash_round_count += u64::from(crashes.contains(&true));
+                successor.reversal_count += 1;
                 successor.publish_link(link);
                 successors.push(successor);
             }
@@ -171,46 +132,24 @@ impl Model for CoolDownModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::<Self>::always(CRASH_BOUND, |_, state| {
-                state.lost_height
-                    <= NOMINEE_WEIGHT + state.crash_round_count * MAX_EXEMPT_HEIGHT_LOSS
-            }),
-            Property::<Self>::always(TOTAL_BOUND, |_, state| {
-                state.lost_height <= NOMINEE_WEIGHT + 2 * MAX_EXEMPT_HEIGHT_LOSS
-            }),
-            Property::<Self>::always(LIVENESS, |_, state| {
-                (state.pools.iter()).all(|pool| {
-                    !pool.is_in_cool_down || (pool.reversal_count, pool.crash_count) != (1, 1)
-                })
-            }),
-        ]
+        vec![Property::<Self>::always(ONE_REVERSAL, |_, state| {
+            state.reversal_count <= 1
+        })]
     }
 }
 
 #[test]
-fn cool_down_bounds_the_reversals_although_crashes_are_exempt() {
-    let model = CoolDownModel { removed_rule: None };
-    let checker = model.checker().spawn_dfs().join();
-    println!("{} states", checker.unique_state_count());
-    checker.assert_properties();
-}
-
-#[test]
-fn removing_any_rule_permits_more_reversals_or_an_honest_cool_down() {
-    for (rule, property) in [
-        (Rule::LateNominationStartsCoolDown, CRASH_BOUND),
-        (Rule::OneExemptionPerCoolDown, TOTAL_BOUND),
-        (Rule::ExemptLossIsSmall, CRASH_BOUND),
-        (Rule::CrashIsExempt, LIVENESS),
-    ] {
-        let model = CoolDownModel {
-            removed_rule: Some(rule),
-        };
-        let builder = model
-            .checker()
-            .finish_when(HasDiscoveries::AnyOf([property].into()));
-        let discovery = builder.spawn_dfs().join().discovery(property);
-        assert!(discovery.is_some(), "no violation without {rule:?}");
+fn cool_down_permits_one_reversal_unless_crashes_are_exempt() {
+    for has_crash_exemption in [false, true] {
+        let checker = CoolDownModel {
+            has_crash_exemption,
+        }
+        .checker()
+        .spawn_dfs()
+        .join();
+        assert_eq!(
+            checker.discovery(ONE_REVERSAL).is_some(),
+            has_crash_exemption
+        );
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, iter};
 
-use surge_consensus::{BlockHash, Checkpoint, CheckpointCertificate, Height};
+use surge_consensus::{BlockHash, Checkpoint, CheckpointCertificate};
 use surge_ledger::PoolId;
 
 use super::get_committee;
@@ -14,8 +14,6 @@ pub(super) struct DepartureDetector {
     /// The stored blocks that no longest stored chain contains. They replace the view until the node
     /// has caught up, because the view also omits the blocks that it has yet to replay.
     orphaned_hashes: Option<BTreeSet<BlockHash>>,
-    /// The height of the adopted tip, or of the longest stored chain until the node has caught up.
-    tip_height: Height,
 }
 
 impl DepartureDetector {
@@ -39,22 +37,11 @@ impl DepartureDetector {
         Self {
             pool_id,
             orphaned_hashes: Some(&hashes - &selected),
-            tip_height: max_height.unwrap_or(0),
         }
     }
 
     pub fn finish_replay(&mut self) {
         self.orphaned_hashes = None;
-    }
-
-    pub fn record_tip_height(&mut self, height: Height) {
-        if self.orphaned_hashes.is_none() || height > self.tip_height {
-            self.tip_height = height;
-        }
-    }
-
-    pub fn get_tip_height(&self, view: &ChainView) -> Height {
-        self.tip_height.max(view.tip().height)
     }
 
     /// Returns whether the pool signed `certificate`, and its chain omits the nominee.

@@ -19,8 +19,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use surge_consensus::{
-    BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee,
-    CrashExemption, Height, PoolKeys, Timestamp,
+    BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee, Height,
+    PoolKeys, Timestamp,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{PoolId, Slot};
@@ -57,8 +57,6 @@ pub struct Finality {
     /// before it.
     recorded: Vec<CheckpointCertificate>,
     record_state: RecordState,
-    /// The exemption that the signing record has.
-    recorded_exemption: CrashExemption,
     reset: Option<Reset>,
     /// The blocks of waiting certificates that are linked to the required ones. `None` once those
     /// are confirmed.
@@ -117,20 +115,13 @@ impl Finality {
         let stored_round = (recorded.iter())
             .map(|certificate| certificate.link.target.round)
             .fold(durable.state.justified.round, Ord::max);
-        let mut crash_exemption = record.crash_exemption.unwrap_or_default();
-        if let Some(slot) = recovered.last_signed_slot {
-            crash_exemption
-                .record_crash(config.get_round(config.get_slot_start(slot)), stored_round);
-        }
         Self {
-            recorded_exemption: record.crash_exemption.unwrap_or_default(),
             rounds: Rounds::new(
                 config.clone(),
                 signing_floor,
                 stored_round,
                 DepartureDetector::new(pool_id, recovered, durable.state.justified),
                 record.cool_down_end_round,
-                crash_exemption,
             ),
             recorded,
             record_state: match is_record_stale {
@@ -256,12 +247,9 @@ impl Finality {
 
     fn write_proofs(&mut self, effects: &mut Effects, proofs: Proofs, records: Vec<Record>) {
         let recorded = proofs.clone().with_certificates(&self.recorded);
-        self.recorded_exemption = self.rounds.crash_exemption;
         effects.emit(Output::WriteSigningRecord(SigningRecord {
             certificates: recorded.list_certificates(),
             cool_down_end_round: self.rounds.cool_down_end_round,
-            crash_exemption: Some(self.rounds.crash_exemption)
-                .filter(|exemption| *exemption != Default::default()),
             reset_round: self.reset.as_ref().map(|reset| reset.round),
             lost_certificate: (self.reset.as_ref())
                 .and_then(|reset| reset.lost_certificate.clone()),
@@ -306,9 +294,6 @@ impl Finality {
         keys: Option<&PoolKeys>,
     ) {
         self.rewrite_stale_record(effects, view);
-        if self.recorded_exemption != self.rounds.crash_exemption {
-            self.write_proofs(effects, self.newest_proofs().clone(), Vec::new());
-        }
         // A vote is sent only after all earlier writes, so it may share the sync of its source's
         // certificate. It would be wasted if that is about to change the chain or to be superseded.
         let proofs = match self.unwritten.back() {

@@ -4,7 +4,7 @@ use std::{iter, sync::Arc, time::Duration};
 
 use surge_consensus::{
     Bitmap, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter,
-    CrashExemption, FinalityState, Height, PoolKeys, Round, Timestamp, VoteSubject,
+    FinalityState, Height, PoolKeys, Round, Timestamp, VoteSubject,
 };
 use surge_ledger::{PoolId, Slot};
 
@@ -20,9 +20,6 @@ use crate::{ChainView, Effects};
 /// Depth is counted from the newest block that is this many times Δ older than the round. Counting
 /// from the tip would split the vote whenever a block is in transit at the start of a round.
 const CUTOFF_DELTA_COUNT: u64 = 2;
-
-/// The mean block intervals in which a pool must fetch the blocks that a [`CrashExemption`] needs.
-const EXEMPTION_INTERVAL_COUNT: u64 = 8;
 
 #[derive(Debug)]
 pub(super) struct Rounds {
@@ -40,7 +37,6 @@ pub(super) struct Rounds {
     stored_round: Round,
     departures: DepartureDetector,
     pub cool_down_end_round: Round,
-    pub crash_exemption: CrashExemption,
     /// The link of `open_link`'s round with its nominee, if pools in a cool-down may omit that.
     contested_link: Option<CheckpointLink>,
     /// The newest round in which this pool, or enough stake to block a quorum, omitted the nominee.
@@ -56,7 +52,6 @@ impl Rounds {
         stored_round: Round,
         departures: DepartureDetector,
         cool_down_end_round: Round,
-        crash_exemption: CrashExemption,
     ) -> Self {
         Self {
             voter: CheckpointVoter::new(config.get_round(signing_floor)),
@@ -68,7 +63,6 @@ impl Rounds {
             stored_round,
             departures,
             cool_down_end_round,
-            crash_exemption,
             contested_link: None,
             cool_down_round: None,
             is_reset_vote_due: false,
@@ -89,16 +83,7 @@ impl Rounds {
         let state = &proofs.state;
         if keys.is_some() {
             self.departures.finish_replay();
-            let timeout_slots = EXEMPTION_INTERVAL_COUNT * self.config.consensus.slots_per_block;
-            self.crash_exemption.revoke_if_inactive(
-                self.config
-                    .get_slot(effects.now)
-                    .saturating_sub(timeout_slots),
-                proofs.has_nominee_in(view),
-                |slot| find_height_in_slot(view, unexecuted_slots, slot),
-            );
         }
-        (self.departures).record_tip_height(view.tip().height + unexecuted_slots.len() as Height);
         let majority = self.count_votes(state, view, votes);
         let certified =
             (proofs.justified.as_ref()).map(|proof| (&proof.link, &proof.certificate.signers));
@@ -179,7 +164,7 @@ impl Rounds {
     }
 
     /// Starts a cool-down if the pool voted for the newest nomination, `certificate`, and left its
-    /// nominee for a longer fork before the certificate arrived. A [`CrashExemption`] can suspend it.
+    /// nominee for a longer fork before the certificate arrived.
     ///
     /// Returning to that nominee discards honest blocks, which helps the withholder win the next
     /// fork. Without new nominees it cannot repeat that until the honest chain has regained its lead.
@@ -204,13 +189,6 @@ impl Rounds {
         }
         if self.departures.has_left_nominee(view, certificate) {
             self.cool_down_end_round = round + round_count;
-            self.crash_exemption.record_cool_down(
-                link.target.round,
-                // An adversary that halves the chain's growth doubles the cool-down.
-                self.cool_down_end_round + round_count,
-                self.config.get_slot(now),
-                self.departures.get_tip_height(view),
-            );
             tracing::warn!(
                 link.target.round,
                 self.cool_down_end_round,
@@ -319,8 +297,7 @@ impl Rounds {
         let round_slot = config.get_slot(config.get_round_start(round));
         let cutoff_slot =
             round_slot.saturating_sub(CUTOFF_DELTA_COUNT * config.consensus.delta_slots);
-        let get_height = |slot| find_height_in_slot(view, unexecuted_slots, slot);
-        let cutoff_height = get_height(cutoff_slot);
+        let cutoff_height = find_height_in_slot(view, unexecuted_slots, cutoff_slot);
         let blocks = iter::once(&view.confirmed).chain(&view.unconfirmed).rev();
         let chain = blocks.map(|block| Checkpoint::from_block(block, round));
         let link = state.select_link(chain, |checkpoint| {
@@ -336,8 +313,7 @@ impl Rounds {
         // duration would permit several reversals within `security_parameter` blocks.
         let end_height = state.justified.height + config.consensus.security_parameter;
         let is_in_cool_down = self.cool_down_end_round > 0
-            && (round < self.cool_down_end_round || cutoff_height < end_height)
-            && !self.crash_exemption.is_active(get_height);
+            && (round < self.cool_down_end_round || cutoff_height < end_height);
         Some((link, is_in_cool_down))
     }
 }

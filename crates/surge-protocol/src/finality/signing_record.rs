@@ -1,7 +1,7 @@
 //! The signing record, which tells a node that its disk is empty or old.
 
 use minicbor::{Decode, Encode};
-use surge_consensus::{Checkpoint, CheckpointCertificate, CrashExemption, Round};
+use surge_consensus::{Checkpoint, CheckpointCertificate, Round};
 
 use crate::{ReadResult, Record, RecoveredState, Store};
 
@@ -27,9 +27,6 @@ pub struct SigningRecord {
     /// missing or corrupt, that holds for every round up to the reset.
     #[n(3)]
     pub lost_certificate: Option<Box<CheckpointCertificate>>,
-    /// Absent until the pool first stops between a vote and its certificate.
-    #[n(4)]
-    pub crash_exemption: Option<CrashExemption>,
 }
 
 impl SigningRecord {

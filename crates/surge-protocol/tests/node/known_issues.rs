@@ -209,3 +209,28 @@ fn pool_without_disk_and_signing_record_casts_no_surrounding_vote() {
         "the pool voted from an older source"
     );
 }
+
+#[test]
+#[should_panic(expected = "the pool nominates no block")]
+fn pool_that_missed_a_certificate_in_a_crash_nominates_again_after_a_partition() {
+    let (mut harness, blocks, link) = vote_for_first_nominee();
+    // It crashes before the certificate arrives, and restarts on the other side of the partition.
+    let genesis = harness.network.genesis_block.clone();
+    harness.restart_node(true, ChainPoint::from(&*genesis));
+    let fork = harness.create_fork(&genesis, 23);
+    harness.announce_tip(&fork[22]);
+    assert_eq!(harness.get_tip().hash, fork[22].hash);
+
+    harness.send_message(create_status(Some(certify_link(
+        &harness.network,
+        link,
+        0..4,
+    ))));
+    let extension = harness.create_fork(&blocks[21], 30);
+    harness.announce_tip(&extension[29]);
+    assert_eq!(harness.get_tip().hash, extension[29].hash);
+    assert!(
+        (0..12).any(|_| certify_last_vote(&mut harness).nominee.is_some()),
+        "the pool nominates no block"
+    );
+}
