@@ -19,6 +19,9 @@ The command also no longer takes a read error for a corrupt record, which droppe
 **Review.** Another tester, a model, found three faults of this fix, each of which now has a test. With a corrupt record, 60% still undid a payment: such a pool now casts only reset votes until a later round is certified. A reset with a clock
 an hour ahead kept the pool alternating, so no two consecutive rounds were certified: it now alternates only after a failed round. A reinstalled relay dropped the reset votes: any node now opens the link once a peer mentions it.
 
+That version capped the reset's round at the node's start. A third tester, a model, booted a pool without a record with a clock that was behind, and 60% undid a payment again. The cap is gone. Such a pool
+may instead vote from the previous round, because that link surrounds no other.
+
 **Cost.** The record has an optional fourth field. Earlier releases neither cast nor relay reset votes, so a reset needs the upgrade first. Resuming takes up to two more rounds. A pool with over 25% that accepts
 a loss without a readable record stops confirmation until 75% do. One that loses its record and accepts no loss still counts toward the 50%, since it cannot be told from a new pool
 (`pool_without_disk_and_signing_record_casts_no_surrounding_vote`, an expected failure).
