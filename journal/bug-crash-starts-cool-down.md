@@ -18,7 +18,7 @@ adds the blocks that it discards to the adversary's free lead of 128.
 | Exempt every nomination from before a start | Rejected: a withholder can wait for any later restart |
 | Exempt the round of the crash, once per cool-down | Built. Chosen crashes permit three reversals, which lowers the stake bound from 42.6% to 41.0%, below Cardano's 42.1% |
 | The same, if the return costs at most 32 blocks | Built. A tester, a model, evaded the limit with old blocks that are released late |
-| The same, if the pool returns within 8 block intervals | Built. The lead is about 200 blocks, which still lowers the bound to 42.2% |
+| The same, if the pool returns within 8 block intervals | Built. The lead is about 200 blocks, which still lowers the bound to 42.2%. A second tester, a model, released the certificate before the old blocks, and reverted 88 blocks without a cool-down |
 
 The bounds are calculated, with the Chernoff bound of a block race at a risk of 10⁻⁹. A pool that a partition cuts off from the certificate, without a crash, receives exactly what the victim of a withholder does.
 

@@ -257,10 +257,10 @@ fn a_resubmitted_child_of_an_uncommitted_eb_keeps_its_parent_across_a_restart() 
 }
 
 /// Announces an EB with a chain of `length` transactions, and returns that chain and its next child.
-fn announce_chain(node: &mut TestNode, length: usize) -> Vec<Transaction> {
+fn announce_chain(node: &mut TestNode, length: usize, reference_count: usize) -> Vec<Transaction> {
     let mut chain = vec![node.network.create_payment(0)];
     for index in 0..length {
-        let builder = node.network.funds[3_000..3_010].iter().fold(
+        let builder = node.network.funds[3_000..][..reference_count].iter().fold(
             begin_child(&[&chain[index]]),
             |builder, (reference, output)| builder.add_reference_input(*reference, output),
         );
@@ -288,7 +288,7 @@ fn announced_ancestors_are_stored_although_the_work_budget_is_empty() {
     let network = create_network();
     for is_resubmission in [false, true] {
         let mut node = TestNode::new(&network);
-        let mut chain = announce_chain(&mut node, 100);
+        let mut chain = announce_chain(&mut node, 100, 10);
         chain.pop_if(|_| is_resubmission);
         let batch = Vec::from_iter((1..60).map(|index| create_costly(&network, index)));
         assert_chain_is_stored(&mut node, batch, &chain);
@@ -303,6 +303,14 @@ fn announced_ancestors_are_stored_although_the_work_budget_is_empty() {
 #[test]
 fn announced_ancestors_are_stored_although_they_exceed_a_full_work_budget() {
     let mut node = TestNode::new(&create_network());
-    let chain = announce_chain(&mut node, 1_500);
+    let chain = announce_chain(&mut node, 1_500, 10);
+    assert_chain_is_stored(&mut node, Vec::new(), &chain);
+}
+
+#[test]
+#[should_panic(expected = "Overloaded")]
+fn announced_ancestors_are_stored_although_finding_their_root_exceeds_the_work_budget() {
+    let mut node = TestNode::new(&create_network());
+    let chain = announce_chain(&mut node, 1_000, 150);
     assert_chain_is_stored(&mut node, Vec::new(), &chain);
 }
