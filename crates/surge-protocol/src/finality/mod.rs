@@ -106,7 +106,7 @@ impl Finality {
             let checkpoint = Checkpoint::from_block(confirmed, round);
             (durable.state.finalized, durable.state.justified) = (checkpoint, checkpoint);
         }
-        let reset = Reset::from_record(config.clone(), &record);
+        let reset = Reset::from_record(config.clone(), &record, config.get_round(signing_floor));
         let mut recorded = record.certificates;
         let recorded_proofs = Proofs::new(config.genesis_hash).with_certificates(&recorded);
         let is_record_stale = (durable.list_certificates().iter())

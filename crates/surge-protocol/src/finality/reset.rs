@@ -36,14 +36,18 @@ pub(super) struct Reset {
 }
 
 impl Reset {
-    pub fn from_record(config: Arc<ChainConfig>, record: &SigningRecord) -> Option<Self> {
+    pub fn from_record(
+        config: Arc<ChainConfig>,
+        record: &SigningRecord,
+        start_round: Round,
+    ) -> Option<Self> {
         let round = record.reset_round?;
         Some(Self {
             config,
             round,
             min_source_round: match &record.lost_certificate {
                 Some(lost) => lost.link.target.round,
-                None => round + 1,
+                None => round.min(start_round) + 1,
             },
             lost_certificate: record.lost_certificate.clone(),
             is_pending: true,
@@ -59,9 +63,7 @@ impl Reset {
     /// While rounds fail, a node that lacks nothing alternates, because a quorum for either link may
     /// need its vote.
     pub fn is_vote_due(&self, justified: Checkpoint, round: Round) -> bool {
-        // Such a link surrounds no other, even if the reset's clock was ahead.
-        let is_consecutive = self.lost_certificate.is_none() && round == justified.round + 1;
-        justified.round < self.min_source_round && !is_consecutive
+        justified.round < self.min_source_round
             || justified.round <= self.round
                 && round > justified.round + 1
                 && round.is_multiple_of(2)

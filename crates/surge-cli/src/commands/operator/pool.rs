@@ -344,7 +344,7 @@ async fn endorse_proposal(proposal: ParameterProposal, signers: Signers) -> Resu
     );
     ensure!(
         version == parameters.protocol_version || proposal.changes.len() == 1,
-        "endorse protocol_version={version} without other changes, which a release without that version ignores; endorse those for a later epoch"
+        "endorse protocol_version={version} without other changes, which a release without that version ignores; endorse those once it is active, because a new endorsement replaces the previous one"
     );
     let action = StakeAction::UpdatePool {
         pool_id: secrets.keys.pool_id,
