@@ -31,14 +31,35 @@ scripts; the header or the chain's version now tells those (`a_pruned_payment_of
 that no peer had kept a damaged one from being repaired; a newer block now replaces the one under repair
 (`older_block_that_no_peer_has_does_not_delay_a_repair`).
 
+The storage fixer, a model, found that the node ignored, and then deleted, bytes that it still had. Every release keeps the bodies of
+two epochs and the newest bundles below its pruned height. A query now reads those, and pruning records their outcomes before it deletes
+them, as ranges of indexes if a part of the block is gone. The two assertions on released data that had been changed to `unavailable`
+expect `confirmed` again.
+
+## What remains undecidable
+
+Take a payment with one output, and a spend of a failing reference script without outputs whose collateral is that payment's inputs and
+whose collateral return is its output. Once the bytes are deleted, the two stores differ only in sizes and hashes, which the sender
+and the forger choose or which need the deleted bytes.
+
+| Stored data | Why it does not tell them apart |
+|---|---|
+| UTxO set, spends | Both spend the same inputs and create output 0. A parameter allows up to 100 collateral inputs, and its earlier values are not stored |
+| Fees | The ledger pays its pot out in each epoch, and `collateral_percent` may be 100 |
+| State hashes | They cover a ledger state that is not stored, and no outcome |
+| History index | A reference script has no posting, so both have the same ones. A mint or a withdrawal would prove a success, but a pruned block of an earlier release's index [may be of another chain](bug-history-index-of-another-chain.md) |
+
+A lone output with an index above 0 suggests a failure. It is not reported as one, because that would rest on the absence of a spend, which
+[an earlier backup may lack](bug-restore-accepts-a-missing-frame.md), and a client repeats a failed payment.
+
 ## Cost
 
-Pruning advances by at most about 20,000 blocks and earlier releases' transactions per call. A successful transaction
-with one output in such a block reads `unavailable` until a peer supplies the block, and for good if none has it. It
-used to read `confirmed`, and one test of released data asserted that.
+Pruning advances by at most about 20,000 blocks and earlier releases' transactions per step. A successful transaction
+with one output whose bytes an earlier release deleted reads `unavailable` until a peer supplies the block, and for good if none has it. It
+used to read `confirmed`. `a_payment_whose_bytes_an_earlier_release_deleted_is_confirmed` is the expected failure.
 
 ## Tests
 
 `pruning_first_records_the_outcomes_that_an_earlier_release_omitted`, `tests/script_outcomes.rs` in `surge-storage`,
-`a_pruned_failed_script_without_outputs_is_never_confirmed` and
+`a_payment_stays_confirmed_after_the_deletion_of_a_body_that_an_earlier_release_kept`, `a_pruned_failed_script_without_outputs_is_never_confirmed` and
 `failed_script_without_outputs_that_an_earlier_release_pruned_is_not_confirmed`.

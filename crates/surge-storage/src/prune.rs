@@ -14,7 +14,7 @@ use crate::engine::Engine;
 use crate::error::{Result, StorageError};
 use crate::reader::Reader;
 use crate::schema::Prefix;
-use crate::script_outcomes::{complete_record, store_failed_indexes};
+use crate::script_outcomes::{complete_record, store_failed_indexes, store_pruned_outcomes};
 use crate::writer::Writer;
 use crate::{Database, HistoryIndex};
 
@@ -198,21 +198,33 @@ impl Writer {
         let mut batch = tables.engine.batch();
         let pruned_height =
             store_failed_indexes(&mut batch, &reader, old_height + 1..=max_height, unreadable)?;
-        let record_count = batch.len();
         // Blocks that are at most this far apart can reference the same bundle.
         let lane = &config.lane;
         let lead_ms = lane.vote_deadline_ms + MAX_CLOCK_SKEW.as_millis() as u64;
         let sharing_slots =
             config.count_slots(lead_ms + lane.bundle_lifetime_ms + lane.max_commit_age_ms);
-        let end_slot = reader
-            .require_block(pruned_height)?
-            .slot()
-            .saturating_sub(sharing_slots);
+        let pruned_slot = reader.require_block(pruned_height)?.slot();
+        let end_slot = store_pruned_outcomes(
+            &mut batch,
+            &reader,
+            Prefix::PruneCursor,
+            pruned_slot,
+            unreadable,
+        )?
+        .saturating_sub(sharing_slots);
 
         // A peer that syncs from a snapshot verifies the certificates in the bodies of up to two epochs.
         let epoch = config.get_epoch(reader.require_block(self.confirmed_height)?.slot());
         let body_end_slot = epoch.saturating_sub(1) * config.consensus.epoch_length_slots;
+        let body_end_slot = store_pruned_outcomes(
+            &mut batch,
+            &reader,
+            Prefix::BodyPruneCursor,
+            end_slot.min(body_end_slot),
+            unreadable,
+        )?;
 
+        let record_count = batch.len();
         remove_objects(
             &mut batch,
             &reader,
@@ -225,7 +237,7 @@ impl Writer {
             &mut batch,
             &reader,
             Prefix::BodyPruneCursor,
-            end_slot.min(body_end_slot),
+            body_end_slot,
             list_body_key,
             unreadable,
         )?;
@@ -264,13 +276,21 @@ impl Writer {
             (Prefix::PruneCursor, list_eb_keys as ListKeys),
             (Prefix::BodyPruneCursor, list_body_key),
         ] {
-            if reader.get_value(&tables.chain, cursor.to_key())? > Some(height) {
+            if reader.get_prune_cursor(cursor)? > height {
                 for key in list_keys(&reader, &record.block)? {
                     batch.remove(&tables.objects, codec::encode(&key));
                 }
             }
         }
         Ok(batch)
+    }
+}
+
+impl Reader {
+    /// Returns the next height whose objects the deletion with `cursor` reaches.
+    pub(crate) fn get_prune_cursor(&self, cursor: Prefix) -> Result<Height> {
+        let height = self.get_value(&self.tables.chain, cursor.to_key())?;
+        Ok(height.unwrap_or(0))
     }
 }
 
@@ -286,9 +306,7 @@ fn remove_objects(
     unreadable: &mut UnreadableBlocks,
 ) -> Result<()> {
     let (tables, max_length) = (&reader.tables, batch.len() + MAX_DELETION_COUNT);
-    let mut height = reader
-        .get_value(&tables.chain, cursor.to_key())?
-        .unwrap_or(0);
+    let mut height = reader.get_prune_cursor(cursor)?;
     while batch.len() < max_length
         && let record = reader.require_block(height)?
         && record.slot() < end_slot

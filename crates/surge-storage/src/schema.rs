@@ -1,5 +1,6 @@
 //! The keyspaces, their keys and their values. Values are CBOR; integers in keys are big-endian.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -32,6 +33,10 @@ pub struct BlockRecord {
     /// for a block that a release without this field confirmed.
     #[n(2)]
     pub failed_indexes: Option<Vec<u32>>,
+    /// Without `failed_indexes`, the ranges of transactions that pruning could still read, each
+    /// with whether they failed.
+    #[n(3)]
+    pub(crate) partial_outcomes: Option<Vec<(Range<u32>, bool)>>,
 }
 
 /// The evidence for one committed EB.
@@ -72,6 +77,7 @@ impl From<&AppliedBlock> for BlockRecord {
             block: block.into(),
             commits: commits.collect(),
             failed_indexes: Some(list_failed_indexes(block)),
+            partial_outcomes: None,
         }
     }
 }

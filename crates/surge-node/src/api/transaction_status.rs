@@ -157,6 +157,10 @@ impl Chain<'_> {
         if let Ok(transaction) = self.get_transaction_at(location) {
             return Ok(Some(!transaction.is_valid()));
         }
+        let record = self.get_cached_block(location.height)?;
+        if let Ok(Some(has_failed)) = self.store.find_pruned_failure(&record, location.index) {
+            return Ok(Some(has_failed));
+        }
         for reference in [0, 1].map(|index| id.get_output_reference(index)) {
             if self.view.confirmed.ledger.get_output(&reference).is_none()
                 && !self.store.is_spent(&reference, location.height)?

@@ -199,15 +199,15 @@ async fn a_failed_script_in_the_store_of_an_earlier_release_is_never_confirmed()
         // The same in a pruned block, and a payment there. Each has one output.
         (
             "f2e74ffe896660f87dcdd12c3be9ac5b5747fa8cda82d6801a993d7c4623e49c",
-            "unavailable",
+            "confirmed",
         ),
         (
             "089d3a82116911fa3c15557344e3c43a0bd521d234e83ed9cfaf2db22444762e",
-            "unavailable",
+            "failed",
         ),
         (
             "429dc600ac92fafe2a9f4f36f4b37e926a128a629262ab1d4db3643d4f412af8",
-            "unavailable",
+            "confirmed",
         ),
     ] {
         let request = fixture.begin_request(Method::POST, "/v1/transactions/status");
@@ -253,6 +253,34 @@ async fn a_pruned_failed_script_without_outputs_is_never_confirmed() {
     );
 }
 
+/// Also deletes the bodies, which pruning keeps for two epochs.
+async fn prune_all_objects(fixture: &mut Fixture) {
+    let content = BlockContent {
+        min_slot: 2 * fixture.network.config.consensus.epoch_length_slots,
+        ..Default::default()
+    };
+    fixture.adopt_block(fixture.network.extend_chain(fixture.view.tip(), content));
+    fixture.prune_all_blocks().await;
+}
+
+/// Restarts with the block records that a release without the status `failed` wrote.
+async fn restart_without_outcomes(fixture: Fixture) -> Fixture {
+    fixture.database.close();
+    {
+        let path = fixture._directory.path().join("store/tables");
+        let engine = fjall::Database::builder(path).open().unwrap();
+        let chain = engine.keyspace("chain", Default::default).unwrap();
+        for height in 1..=fixture.view.confirmed.height {
+            let key = [&[0][..], &height.to_be_bytes()].concat();
+            let mut record: BlockRecord =
+                codec::decode(&chain.get(&key).unwrap().unwrap()).unwrap();
+            record.failed_indexes = None;
+            chain.insert(key, codec::encode(&record)).unwrap();
+        }
+    }
+    Fixture::start_in_directory(fixture.network, ApiConfig::default(), fixture._directory).await
+}
+
 /// The collateral return of a body without outputs is output 0, like the only output of a payment.
 #[tokio::test]
 async fn failed_script_without_outputs_that_an_earlier_release_pruned_is_not_confirmed() {
@@ -264,25 +292,9 @@ async fn failed_script_without_outputs_that_an_earlier_release_pruned_is_not_con
     fixture.confirm_blocks(1);
     let block = fixture.view.confirmed.clone();
     let body = Object::Body(block.hash, block.body.clone());
-    fixture.prune_all_blocks().await;
+    prune_all_objects(&mut fixture).await;
     assert_eq!(fixture.get_report(&failed).await["status"], "failed");
-    fixture.database.close();
-    {
-        // The records, as a release without the status `failed` wrote them.
-        let path = fixture._directory.path().join("store/tables");
-        let engine = fjall::Database::builder(path).open().unwrap();
-        let chain = engine.keyspace("chain", Default::default).unwrap();
-        for height in [1u64, 2] {
-            let key = [&[0][..], &height.to_be_bytes()].concat();
-            let mut record: BlockRecord =
-                codec::decode(&chain.get(&key).unwrap().unwrap()).unwrap();
-            record.failed_indexes = None;
-            chain.insert(key, codec::encode(&record)).unwrap();
-        }
-    }
-    let fixture =
-        Fixture::start_in_directory(fixture.network, ApiConfig::default(), fixture._directory)
-            .await;
+    let fixture = restart_without_outcomes(fixture).await;
     let ids = fixture.get_json("/v1/blocks/1/transactions").await;
     let path_with_two_outputs = format!("/v1/transactions/{}", ids[0].as_str().unwrap());
     assert_eq!(
@@ -326,4 +338,40 @@ async fn a_pruned_payment_of_protocol_version_1_is_confirmed() {
     });
     let path = format!("/v1/transactions/{}", id_with_one_output.unwrap());
     assert_eq!(fixture.get_json(&path).await["status"], "confirmed");
+}
+
+#[tokio::test]
+async fn a_payment_stays_confirmed_after_the_deletion_of_a_body_that_an_earlier_release_kept() {
+    let mut fixture = Fixture::start().await;
+    let payment = fixture.network.create_payment(0);
+    fixture.include_transactions(&[&payment]);
+    fixture.include_transactions(&[]);
+    fixture.confirm_blocks(2);
+    fixture.database.prune_history(0).unwrap();
+    let mut fixture = restart_without_outcomes(fixture).await;
+    let path = format!("/v1/transactions/{}", payment.id());
+    assert_eq!(fixture.get_json(&path).await["status"], "confirmed");
+
+    prune_all_objects(&mut fixture).await;
+    let reader = fixture.database.read().unwrap();
+    let key = surge_protocol::ObjectKey::Body(reader.get_block(1).unwrap().unwrap().block.hash);
+    assert!(reader.get_object(&key).unwrap().is_none());
+    assert_eq!(fixture.get_json(&path).await["status"], "confirmed");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "a confirmed payment has no status")]
+    async fn a_payment_whose_bytes_an_earlier_release_deleted_is_confirmed() {
+        let mut fixture = Fixture::start().await;
+        let payment = fixture.network.create_payment(0);
+        fixture.include_transactions(&[&payment]);
+        prune_all_objects(&mut fixture).await;
+        let fixture = restart_without_outcomes(fixture).await;
+        let path = format!("/v1/transactions/{}", payment.id());
+        let status_code = fixture.get_status_code(&path).await;
+        assert_eq!(status_code, 200, "a confirmed payment has no status");
+    }
 }

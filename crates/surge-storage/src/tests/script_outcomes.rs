@@ -3,6 +3,7 @@
 use surge_protocol::{NO_EXPIRY_SLOT, ObjectKey};
 
 use super::*;
+use crate::schema::Prefix;
 
 /// Returns a store whose block 2 lacks `failed_indexes`, and the blob file with its bundles.
 fn create_legacy_store() -> (Fixture, PathBuf) {
@@ -12,12 +13,8 @@ fn create_legacy_store() -> (Fixture, PathBuf) {
     fixture.confirm_endorser_block(&payments, &[]);
     fixture.confirm_transactions(0, &[]);
     fixture.wait_for_outputs();
+    remove_failed_indexes(&fixture);
     let reader = fixture.database.read().unwrap();
-    let mut record = reader.require_block(2).unwrap();
-    record.failed_indexes = None;
-    let mut batch = reader.tables.engine.batch();
-    crate::indexing::store_block_record(&mut batch, &reader.tables, &record);
-    batch.commit().unwrap();
     fixture.flush_tables();
     let blob_directory = reader.tables.objects.path().join("blobs");
     let blob_path = blob_directory.join(list_files(&blob_directory).pop().unwrap());
@@ -25,6 +22,15 @@ fn create_legacy_store() -> (Fixture, PathBuf) {
     // Closes the engine's cached descriptor of the blob file.
     fixture.restart();
     (fixture, blob_path)
+}
+
+fn remove_failed_indexes(fixture: &Fixture) {
+    let reader = fixture.database.read().unwrap();
+    let mut record = reader.require_block(2).unwrap();
+    record.failed_indexes = None;
+    let mut batch = reader.tables.engine.batch();
+    crate::indexing::store_block_record(&mut batch, &reader.tables, &record);
+    batch.commit().unwrap();
 }
 
 fn get_failed_indexes(fixture: &Fixture) -> Option<Vec<u32>> {
@@ -128,4 +134,41 @@ fn unreadable_manifest_only_delays_pruning() {
     let key = ObjectKey::Manifest(later.manifest.hash());
     let manifest = fixture.database.read().unwrap().get_object(&key);
     assert!(manifest.unwrap().is_none());
+}
+
+#[test]
+fn bundles_that_an_earlier_release_left_below_the_pruned_height_yield_their_outcomes() {
+    let (mut fixture, _) = create_legacy_store();
+    let bundle_key = read_objects(&fixture)[0].key();
+    let chain = fixture.database.read().unwrap().tables.chain.clone();
+    let pruned_height = surge_crypto::codec::encode(&3);
+    chain
+        .insert(Prefix::Pruned.to_key(), pruned_height)
+        .unwrap();
+    fixture.confirm_transactions(10_000, &[]);
+    fixture.database.prune_history(0).unwrap();
+    let bundle = fixture.database.read().unwrap().get_object(&bundle_key);
+    assert!(bundle.unwrap().is_none());
+    assert_eq!(get_failed_indexes(&fixture), Some(Vec::new()));
+}
+
+#[test]
+fn body_whose_ebs_an_earlier_release_deleted_yields_only_its_own_outcomes() {
+    let mut fixture = Fixture::new();
+    let payments = fixture.create_payments(0..4);
+    fixture.confirm_endorser_block(&payments[..2], &payments[2..]);
+    let body_key = ObjectKey::Body(fixture.tip.hash);
+    let epoch_length_slots = fixture.network.config.consensus.epoch_length_slots;
+    fixture.confirm_transactions(epoch_length_slots * 3 / 2, &[]);
+    fixture.database.prune_history(0).unwrap();
+    remove_failed_indexes(&fixture);
+    for has_body in [true, false] {
+        let reader = fixture.database.read().unwrap();
+        assert_eq!(reader.get_object(&body_key).unwrap().is_some(), has_body);
+        let record = reader.require_block(2).unwrap();
+        let actual = [0, 1, 2, 3].map(|index| reader.find_pruned_failure(&record, index).unwrap());
+        assert_eq!(actual, [None, None, Some(false), Some(false)]);
+        fixture.confirm_transactions(3 * epoch_length_slots, &[]);
+        fixture.database.prune_history(0).unwrap();
+    }
 }

@@ -30,6 +30,7 @@ impl BatchBuilder<'_> {
                 block,
                 commits: commits.collect(),
                 failed_indexes: None,
+                partial_outcomes: None,
             };
             store_block_record(&mut self.batch, tables, &record);
         }
