@@ -16,5 +16,12 @@
 finalized block, and it stopped reporting the mismatch. The chain now remembers a mismatch until it confirms that height. Meanwhile the node reports it and starts no
 snapshot sync. `diverged_node_confirms_no_block_for_a_snapshot` failed before.
 
-**Open.** A node that restarts, or that diverges while it is behind, may have no checkpoint of an executed block to compare before a snapshot sync
-(expected failure `diverged_node_confirms_no_block_for_a_snapshot_after_a_restart`). A fix must authenticate the state below the snapshot; none was tried.
+**After a restart, or while behind.** Such a node has no checkpoint of an executed block to compare, and snapshot sync confirmed those blocks because they were ancestors of a
+finalized one. But the snapshot's certified state hash covers the outcome of every earlier block. The node now fetches the outcomes from its confirmed block on, not from its
+executed tip, and confirms its executed blocks only if the tip's outcome matches. Otherwise it reports the mismatch, and no longer bans the peer that sent the true outcomes.
+An attempt also reads the stored proof of the highest executed block, which reveals a known mismatch before the download.
+
+The executed blocks are now written after the download instead of during it, and stay in memory until then. Under protocol version 1, no checkpoint has a state hash, so a block's
+state is still checked only against its child's header.
+
+`diverged_node_confirms_no_block_for_a_snapshot_after_a_restart` and `node_that_diverges_while_it_is_behind_confirms_no_block_and_bans_no_peer` failed before.

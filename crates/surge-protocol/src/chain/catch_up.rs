@@ -2,7 +2,7 @@
 
 use std::{mem, sync::Arc};
 
-use surge_consensus::{AppliedBlock, BlockHash, Header, Height, Timestamp};
+use surge_consensus::{AppliedBlock, BlockHash, Checkpoint, Header, Height, Timestamp};
 use surge_ledger::Slot;
 use tracing::info;
 
@@ -18,6 +18,9 @@ pub(crate) enum ReplayMode {
     /// cannot be executed yet, but their data can arrive meanwhile.
     AwaitingSnapshot {
         height: Height,
+        /// A final block below `height`, with the state hash that a quorum has vouched for. It is
+        /// confirmed at any depth, because it is deep on the voters' chain.
+        proved_ancestor: Option<Checkpoint>,
     },
 }
 

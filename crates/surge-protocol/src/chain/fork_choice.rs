@@ -5,7 +5,7 @@ use std::{mem, sync::Arc};
 use surge_consensus::{BlockHash, Header, NOMINEE_WEIGHT};
 use tracing::debug;
 
-use super::{Chain, ChainEvent, Checkpoints, confirmation::Confirmation};
+use super::{Chain, ChainEvent, Checkpoints, ReplayMode, confirmation::Confirmation};
 use crate::Effects;
 
 impl Chain {
@@ -71,10 +71,9 @@ impl Chain {
             .unwrap_or(self.tree.root().hash);
 
         // A snapshot must extend the confirmed block, so a node that skips first leaves every fork
-        // that finality has ruled out. What remains is final, and deep on the voters' chain.
+        // that finality has ruled out.
         let final_prefix = (self.is_awaiting_snapshot() && self.tree.contains(&finalized.block))
             .then(|| self.tree.create_view(finalized.block, &self.view));
-        let final_height = final_prefix.as_ref().map(|view| view.tip().height);
         let tip = final_prefix.map_or_else(|| self.select_heaviest_tip(), |view| view.tip().hash);
         self.set_adopted_tip(effects, tip);
         self.missing_nominee = nominee.filter(|&nominee| !self.tree.is_ancestor(nominee, tip));
@@ -89,7 +88,14 @@ impl Chain {
             self.events
                 .push_back(ChainEvent::ViewChanged(self.view.clone()));
         }
-        for checkpoint in [justified, finalized, pending_finalized, older_finalized] {
+        let proved_ancestor = match self.replay_mode {
+            ReplayMode::AwaitingSnapshot {
+                proved_ancestor, ..
+            } => proved_ancestor,
+            _ => None,
+        };
+        let checkpoints = [justified, finalized, pending_finalized, older_finalized];
+        for checkpoint in checkpoints.into_iter().chain(proved_ancestor) {
             if let Some(block) = self.view.get_block(checkpoint.height)
                 && block.hash == checkpoint.block
                 && (checkpoint.state_hash).is_some_and(|hash| hash != block.state_hash)
@@ -97,7 +103,8 @@ impl Chain {
                 self.mismatch_height = self.mismatch_height.max(Some(block.height));
             }
         }
-        let final_height = final_height.filter(|_| !self.has_state_mismatch());
+        let final_height = proved_ancestor
+            .and_then(|checkpoint| Confirmation::find_height(&self.view, checkpoint, 0));
         // Two may overlap, because a slow disk takes longer than a round for one.
         let written_height = match self.confirmations.make_contiguous() {
             [] => Some(self.view.confirmed.height),

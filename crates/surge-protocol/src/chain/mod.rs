@@ -391,7 +391,7 @@ impl Chain {
         }
         let snapshot_height = match self.replay_mode {
             ReplayMode::Paused => return Some(Demand::default()),
-            ReplayMode::AwaitingSnapshot { height } => height,
+            ReplayMode::AwaitingSnapshot { height, .. } => height,
             _ => 0,
         };
         let justified = self.checkpoints.justified.block;

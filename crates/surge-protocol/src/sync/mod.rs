@@ -13,7 +13,7 @@ mod status;
 use std::{collections::BTreeMap, sync::Arc};
 
 use minicbor::{CborLen, Decode, Encode};
-use surge_consensus::{BlockError, BlockOutcome, ChainConfig, Height, SnapshotBlock};
+use surge_consensus::{BlockError, BlockOutcome, ChainConfig, Checkpoint, Height, SnapshotBlock};
 use surge_ledger::PoolId;
 
 use self::{backfill::Backfill, snapshot::SnapshotSync, status::SyncStatus};
@@ -59,6 +59,11 @@ pub enum SyncJobResult {
     BodiesVerified {
         target: ChainPoint,
         result: Result<Vec<SnapshotBlock>, Box<BlockError>>,
+    },
+    /// `source` is the highest executed block that a stored certificate finalizes.
+    StoredProofRead {
+        target: ChainPoint,
+        source: Option<Checkpoint>,
     },
     OutcomesRead(PeerId, Option<SyncMessage>),
     BackfillBlockRead(Option<ConfirmedBlock>),
@@ -141,6 +146,9 @@ impl Synchronizer {
         match result {
             SyncJobResult::BodiesVerified { target, result } => {
                 self.snapshot.handle_verification(effects, target, result)
+            }
+            SyncJobResult::StoredProofRead { target, source } => {
+                self.snapshot.handle_stored_proof(target, source)
             }
             SyncJobResult::OutcomesRead(peer, Some(reply)) => {
                 effects.send(peer, Priority::Committed, reply)

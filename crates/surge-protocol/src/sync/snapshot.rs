@@ -1,13 +1,15 @@
 //! Replaces the replay of many blocks by the snapshot of a finalized one.
 //!
 //! The node verifies every header and certificate up to the snapshot. It adopts the snapshot once a
-//! finalized checkpoint covers its block and a quorum has vouched for its state hash. After any
-//! failure it replays, so peers can only delay it.
+//! finalized checkpoint covers its block and a quorum has vouched for its state hash. That hash
+//! covers the outcomes of all earlier blocks, so the node checks its executed blocks against it before
+//! it confirms them. After any failure it replays, so peers can only delay it.
 
 use std::{mem, sync::Arc, time::Duration};
 
 use surge_consensus::{
-    BlockError, BlockOutcome, ChainConfig, Header, Height, Round, SnapshotBlock, Timestamp,
+    BlockError, BlockOutcome, ChainConfig, Checkpoint, Header, Height, Round, SnapshotBlock,
+    Timestamp,
 };
 use tracing::warn;
 
@@ -125,6 +127,12 @@ impl SnapshotSync {
         }
     }
 
+    pub(super) fn handle_stored_proof(&mut self, target: ChainPoint, source: Option<Checkpoint>) {
+        if let Some(attempt) = self.find_attempt(target) {
+            attempt.proved_ancestor = attempt.proved_ancestor.or(source);
+        }
+    }
+
     pub(super) fn handle_outcomes(
         &mut self,
         peer: PeerId,
@@ -178,6 +186,9 @@ impl SnapshotSync {
         };
         match diffusion.get_snapshot() {
             SnapshotStatus::Failed(reason) => Err(reason),
+            _ if chain.has_state_mismatch() => {
+                Err("an executed block has another state hash than the quorum's".into())
+            }
             _ if attempt.compute_deadline(diffusion) <= effects.now => {
                 self.timeout_factor *= 2;
                 Err("the attempt timed out".into())
@@ -202,7 +213,7 @@ impl SnapshotSync {
         let (now, limits, tip_height) =
             (effects.now, effects.limits.sync, chain.view().tip().height);
         let offer_deadline = self.offer_deadline.take();
-        // A snapshot would confirm the executed blocks below it.
+        // A snapshot must extend the confirmed block, and a diverged block is never confirmed.
         let ancestry = (chain.split_ancestry(&finality.justified().block))
             .filter(|_| !chain.has_state_mismatch());
         if ancestry.is_none() || self.replay_progress.0 != tip_height {
@@ -245,11 +256,16 @@ impl SnapshotSync {
     /// must finalize the snapshot may need this pool's vote.
     fn select_replay_mode(&self, now: Timestamp, finality: &Finality) -> ReplayMode {
         let has_missed_round = self.config.get_round(now) > finality.justified().round + 1;
-        match self.attempt.as_ref().map(|attempt| attempt.target.height) {
-            Some(height) if has_missed_round && height > get_covered_height(finality) => {
+        match &self.attempt {
+            Some(attempt)
+                if has_missed_round && attempt.target.height > get_covered_height(finality) =>
+            {
                 ReplayMode::Running
             }
-            Some(height) => ReplayMode::AwaitingSnapshot { height },
+            Some(attempt) => ReplayMode::AwaitingSnapshot {
+                height: attempt.target.height,
+                proved_ancestor: attempt.proved_ancestor,
+            },
             None if self.offer_deadline.is_some_and(|deadline| now < deadline) => {
                 ReplayMode::Paused
             }

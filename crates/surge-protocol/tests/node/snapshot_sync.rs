@@ -576,23 +576,57 @@ fn diverged_node_confirms_no_block_for_a_snapshot() {
     );
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn diverged_node_confirms_no_block_for_a_snapshot_after_a_restart() {
+    let Fixture {
+        mut harness,
+        blocks,
+        ..
+    } = create_diverged_fixture();
+    assert_eq!(harness.view.confirmed.height, 0);
+    harness.restart_node(true, ChainPoint::from(&*blocks[SNAPSHOT_HEIGHT]));
+    harness.run_for_ms(30_000);
+    assert_eq!(
+        harness.view.confirmed.height, 0,
+        "the node confirmed a block with another state hash"
+    );
+}
 
-    #[test]
-    #[should_panic(expected = "the node confirmed a block with another state hash")]
-    fn diverged_node_confirms_no_block_for_a_snapshot_after_a_restart() {
-        let Fixture {
-            mut harness,
-            blocks,
-            ..
-        } = create_diverged_fixture();
-        assert_eq!(harness.view.confirmed.height, 0);
-        harness.restart_node(true, ChainPoint::from(&*blocks[SNAPSHOT_HEIGHT]));
-        harness.run_for_ms(30_000);
-        assert_eq!(
-            harness.view.confirmed.height, 0,
-            "the node confirmed a block with another state hash"
-        );
+/// No checkpoint names height 1, so only the history hash of the snapshot has the quorum's outcome.
+#[test]
+fn node_that_diverges_while_it_is_behind_confirms_no_block_and_bans_no_peer() {
+    let mut fixture = Fixture::new();
+    let (network, blocks) = (&fixture.harness.network, &mut fixture.blocks);
+    Arc::make_mut(&mut blocks[0]).state_hash = Hash32::default();
+    let commit = (
+        blocks[1].body.commits()[0].clone(),
+        EbInput::Validated(blocks[1].endorser_blocks[0].eb.clone()),
+    );
+    let content = BlockContent {
+        min_slot: blocks[1].slot,
+        commits: vec![commit],
+        ..BlockContent::default()
+    };
+    blocks[1] = network.extend_chain(&blocks[0], content);
+    for index in 2..4 {
+        blocks[index] = network.extend_chain(&blocks[index - 1], BlockContent::default());
     }
+    fixture.harness.serve_chain(&fixture.blocks);
+    fixture
+        .harness
+        .announce_tip(&fixture.blocks[SNAPSHOT_HEIGHT]);
+    fixture.finalize_height(SNAPSHOT_HEIGHT);
+    let harness = &mut fixture.harness;
+    harness.run_for_ms(30_000);
+    assert_eq!(
+        (harness.view.confirmed.height, harness.get_tip().height),
+        (0, 1)
+    );
+    assert!(
+        harness
+            .readiness
+            .problems()
+            .contains(&Problem::StateHashMismatch)
+    );
+    assert_eq!(harness.get_metric("peer_bans_total", None), 0);
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use rand::seq::IteratorRandom;
 use surge_consensus::{
-    AppliedBlock, BlockOutcome, ChainConfig, Header, Height, SnapshotBlock, Timestamp,
+    AppliedBlock, BlockOutcome, ChainConfig, Checkpoint, Header, Height, SnapshotBlock, Timestamp,
     verify_snapshot_blocks,
 };
 use surge_crypto::Hash32;
@@ -26,16 +26,23 @@ pub(super) struct Attempt {
     deadline: Timestamp,
     /// Size of the EBs up to `target`, which bounds that of their outputs.
     referenced_bytes: u64,
-    /// The newest ancestor of `target` that the node had executed at `start_time`.
+    /// An executed ancestor of `target`, with the state hash that a quorum has vouched for.
+    pub proved_ancestor: Option<Checkpoint>,
+    /// The confirmed block at `start_time`.
     base: Arc<AppliedBlock>,
-    /// The blocks after `base`, up to `target`. Empty until their certificates are verified.
+    /// The headers after `base`, up to `target`.
+    headers: Vec<Header>,
+    /// Those blocks of `headers` that were not executed at `start_time`. Empty until their
+    /// certificates are verified.
     blocks: Vec<SnapshotBlock>,
     /// The state hash of `target`, once a quorum has vouched for it.
     state_hash: Option<Hash32>,
     asked_peers: Vec<PeerId>,
     next_request_time: Timestamp,
-    /// The unverified outcomes of `blocks`, and their sender.
+    /// The unverified outcomes of `headers`, and their sender.
     reply: Option<(PeerId, Vec<BlockOutcome>)>,
+    /// The verified outcomes of `headers`.
+    outcomes: Option<Vec<BlockOutcome>>,
 }
 
 impl Attempt {
@@ -67,17 +74,23 @@ impl Attempt {
             },
         );
         effects.spawn(job.with_key(&[base.hash.as_ref(), target.hash.as_ref()]));
+        effects.spawn(create_proof_job(target, base.height));
+        let mut headers = Vec::from_iter(chain.iter_ancestry(&target.hash).cloned());
+        headers.reverse();
         Some(Self {
             target,
             start_time: effects.now,
             deadline: effects.now + timeout,
             referenced_bytes,
-            base,
+            proved_ancestor: None,
+            base: chain.view().confirmed.clone(),
+            headers,
             blocks: Vec::new(),
             state_hash: None,
             asked_peers: Vec::new(),
             next_request_time: effects.now,
             reply: None,
+            outcomes: None,
         })
     }
 
@@ -98,7 +111,7 @@ impl Attempt {
 
     pub fn handle_outcomes(&mut self, peer: PeerId, outcomes: Vec<BlockOutcome>) {
         // A reply of another length may answer the request of an earlier attempt.
-        if self.asked_peers.contains(&peer) && outcomes.len() == self.blocks.len() {
+        if self.asked_peers.contains(&peer) && outcomes.len() == self.headers.len() {
             self.reply.get_or_insert((peer, outcomes));
         }
     }
@@ -123,27 +136,36 @@ impl Attempt {
             return Err(format!("its state hash is {actual}; expected {expected}"));
         }
         let mut finalized = chain.iter_ancestry(&finality.finalized().block);
-        if !finalized.any(|header| header.hash() == snapshot.hash)
-            || !chain.view().unconfirmed.is_empty()
-            || self.blocks.is_empty()
-        {
+        if !finalized.any(|header| header.hash() == snapshot.hash) || self.blocks.is_empty() {
             return Ok(None);
         }
-        Ok(self
-            .find_outcomes(effects, chain, &snapshot)
-            .map(|outcomes| {
-                // A block that was being executed when the attempt began is confirmed by now.
-                let confirmed_height = chain.view().confirmed.height;
-                let blocks = self.blocks.drain(..).zip(outcomes);
-                Arc::new(SnapshotImport {
-                    base_committed_eb: chain.view().confirmed.last_committed_eb,
-                    blocks: Vec::from_iter(
-                        blocks.filter(|(block, _)| block.header.height > confirmed_height),
-                    ),
-                    target: snapshot,
-                    slot: config.get_slot(effects.now),
-                })
-            }))
+        if self.outcomes.is_none() {
+            self.outcomes = self.find_outcomes(effects, chain, &snapshot);
+        }
+        let Some(outcomes) = &self.outcomes else {
+            return Ok(None);
+        };
+        let (view, tip) = (chain.view(), chain.view().tip());
+        if !view.unconfirmed.is_empty() {
+            let mut blocks = self.headers.iter().zip(outcomes);
+            let tip_entry = blocks.find(|(header, _)| header.hash() == tip.hash);
+            self.proved_ancestor = tip_entry.map(|(_, outcome)| Checkpoint {
+                state_hash: Some(outcome.state_hash),
+                ..Checkpoint::from_block(tip, finality.finalized().round)
+            });
+            return Ok(None);
+        }
+        // A block that was being executed when the attempt began is confirmed by now.
+        let outcomes = &outcomes[outcomes.len() - self.blocks.len()..];
+        let blocks = self.blocks.drain(..).zip(outcomes.iter().copied());
+        Ok(Some(Arc::new(SnapshotImport {
+            base_committed_eb: view.confirmed.last_committed_eb,
+            blocks: Vec::from_iter(
+                blocks.filter(|(block, _)| block.header.height > view.confirmed.height),
+            ),
+            target: snapshot,
+            slot: config.get_slot(effects.now),
+        })))
     }
 
     /// Under protocol version 1, the hash is in the next header, which the voters have verified.
@@ -164,7 +186,7 @@ impl Attempt {
         chain: &Chain,
         snapshot: &AppliedBlock,
     ) -> Option<Vec<BlockOutcome>> {
-        let headers = self.blocks.iter().map(|block| &block.header);
+        let headers = self.headers.iter();
         let stated = headers.clone().skip(1).map(|child| {
             Some(BlockOutcome {
                 state_hash: child.parent_state_hash?,
@@ -202,4 +224,23 @@ impl Attempt {
         }
         None
     }
+}
+
+/// Reads the stored proof of the highest block up to `max_height`. If that refutes an executed block,
+/// as after a restart of a diverged node, the attempt ends before the download.
+fn create_proof_job(target: ChainPoint, max_height: Height) -> Job {
+    Job::new(
+        "read_finality_proof",
+        JobPriority::History,
+        cost::READ_RECORD,
+        move |context| {
+            // After a read error, the outcomes reveal the same mismatch.
+            let proof = context.store.get_finality_proof(max_height).ok().flatten();
+            let source = proof.map(|proof| proof.link.source);
+            SyncJobResult::StoredProofRead {
+                target,
+                source: source.filter(|source| source.state_hash.is_some()),
+            }
+        },
+    )
 }
