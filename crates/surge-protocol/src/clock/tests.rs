@@ -15,6 +15,8 @@ struct Fixture {
     start_offset_ms: i64,
     /// The true age of the chain's tip.
     tip_age_ms: i64,
+    /// The true time from which no pool forges.
+    halt_time: Timestamp,
     total_stake: Coin,
     /// The weight and the clock offset in milliseconds of each peer.
     peers: Vec<(PeerWeight, i64)>,
@@ -45,6 +47,7 @@ impl Fixture {
             true_time,
             start_offset_ms,
             tip_age_ms: 0,
+            halt_time: Timestamp(u64::MAX),
             total_stake: 100,
             peers: peers.collect(),
             is_restart_requested: false,
@@ -75,7 +78,8 @@ impl Fixture {
                 }
             }
             let chain = StalledChain {
-                tip_time: shift_time(self.true_time, -self.tip_age_ms),
+                tip_time: shift_time(self.true_time.min(self.halt_time), -self.tip_age_ms),
+                min_tip_age: Duration::from_secs(60),
                 total_stake: self.total_stake,
                 pool_stake: OWN_STAKE,
             };
@@ -304,4 +308,40 @@ fn unsampled_peers_with_much_stake_stop_a_larger_pool_and_confirm_its_correction
         Some(Problem::ClockDisagreement)
     );
     assert_eq!(Fixture::new(-HOUR_MS, &peers).run_for(5, 0), 0);
+}
+
+#[test]
+fn peer_with_the_time_of_the_last_block_only_delays_a_pool_after_an_outage() {
+    for own_stake in [None, Some(OWN_STAKE)] {
+        let mut fixture = Fixture::new(0, &[(30, false, -HOUR_MS), (15, false, 0)]);
+        (fixture.own_stake, fixture.tip_age_ms) = (own_stake, HOUR_MS);
+        fixture.halt_time = fixture.true_time;
+        fixture.run_for(61, 0);
+        assert_eq!(fixture.clock.find_problem(), None);
+    }
+}
+
+#[test]
+fn chain_that_has_grown_on_the_clock_of_a_relay_stops_the_producer_through_a_long_gap() {
+    let mut fixture = Fixture::new(HOUR_MS, &[(15, false, HOUR_MS), (15, false, 0)]);
+    fixture.own_stake = None;
+    fixture.halt_time = fixture.true_time + Duration::from_secs(300);
+    for _ in 0..59 {
+        fixture.run_for(10, HOUR_MS);
+        assert_eq!(
+            fixture.clock.find_problem(),
+            Some(Problem::ClockDisagreement)
+        );
+    }
+}
+
+#[test]
+fn pool_whose_clock_no_peer_shares_does_not_sign_although_the_chain_has_halted() {
+    let mut fixture = Fixture::new(HOUR_MS, &[(2, true, 0); 2]);
+    fixture.halt_time = fixture.true_time;
+    fixture.run_for(600, HOUR_MS);
+    assert_eq!(
+        fixture.clock.find_problem(),
+        Some(Problem::ClockDisagreement)
+    );
 }
