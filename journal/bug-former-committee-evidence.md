@@ -23,7 +23,12 @@ pool of 30%, and 30% of the former committee down across the boundary, no node w
 **Heartbeats.** Nothing that the former committee signs can show what its successor does, so the exception is gone. Once the target's epoch has ended, the
 next committee signs that target itself, in a domain of its own. All its pools do, because a certificate can omit a small pool that is about to be a large one.
 
-**Cost.** A vote subject in wire version 5. From an epoch boundary until a block of the new epoch is justified, a pool casts two votes per round. Pools of
-earlier releases count only through their checkpoint votes. If those and the heartbeats miss a majority of the next committee, nodes report no absence for that time.
+**Pools that sign no heartbeat.** If pools of an earlier release gained half of the stake, upgraded nodes were not ready from the boundary until a block of the new epoch was justified, which is about a minute. Both
+exceptions had failed because they judged by the last round alone. But no pool votes twice in a round, even after a crash or a restore. So a node that has seen a majority without a nominee of the new epoch in *every* round since the boundary
+knows that no such nomination exists, and needs no heartbeat. One missed round, or one such nominee, ends that for good.
+`node_needs_no_heartbeat_while_every_round_rules_out_a_nomination_of_the_next_epoch` failed before.
 
-**Tests.** `tests/node/committee_change.rs` in `surge-protocol`. Each test but that of the new subject failed before its fix. One had asserted the exception, and now asserts the opposite.
+**Cost.** A vote subject in wire version 5. From an epoch boundary until a block of the new epoch is justified, a pool casts two votes per round. Pools of
+earlier releases count only through their checkpoint votes. If those and the heartbeats miss a majority of the next committee, a node that has missed a round since the boundary cannot know whether that committee confirms blocks, and reports no absence for that time.
+
+**Tests.** `tests/node/committee_change.rs` in `surge-protocol`. Each earlier test but that of the new subject failed before its fix. One had asserted the exception, and now asserts the opposite.

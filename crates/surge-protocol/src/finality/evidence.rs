@@ -58,16 +58,70 @@ impl Heartbeats {
     }
 }
 
+/// Proves that no block of the next epoch has been nominated, so that its committee cannot vote yet.
+///
+/// That takes a majority without such a nominee in every round since the epoch ended. The last round
+/// does not suffice: a committee that crashed or restored a backup renews an older nomination. But
+/// no pool votes twice in one round.
+#[derive(Debug, Default)]
+pub(super) struct Handover {
+    /// The target of the newest round up to which every round had such a majority.
+    last_target: Option<Checkpoint>,
+}
+
+impl Handover {
+    /// Records that a majority voted for the target of `link`, with its nominee or none. `target` is
+    /// the block of `link.target`.
+    pub fn record_majority(
+        &mut self,
+        config: &ChainConfig,
+        view: &ChainView,
+        target: &AppliedBlock,
+        link: &CheckpointLink,
+    ) {
+        let mut blocks = view.unconfirmed.iter().chain([&view.confirmed]);
+        if self.is_pending(config, target, link)
+            && (self.last_target).is_none_or(|last| last.round < link.target.round)
+            && link.nominee.is_none_or(|nominee| {
+                blocks.any(|block| {
+                    block.hash == nominee
+                        && block.praos.context().snapshot_index == link.target.snapshot_index
+                })
+            })
+        {
+            self.last_target = Some(link.target);
+        }
+    }
+
+    /// Returns whether no round before that of `link` has nominated a block after the epoch of
+    /// `target`. Protocol version 1 changes the committee without a nomination.
+    fn is_pending(
+        &self,
+        config: &ChainConfig,
+        target: &AppliedBlock,
+        link: &CheckpointLink,
+    ) -> bool {
+        let previous_round = link.target.round.saturating_sub(1);
+        link.source.state_hash.is_some()
+            && (!has_epoch_ended(config, target, previous_round)
+                || self.last_target.is_some_and(|last| {
+                    last.snapshot_index == link.target.snapshot_index
+                        && last.round >= previous_round
+                }))
+    }
+}
+
 /// Returns whether the pools at `voted_seats` of the target's committee, and those that signed its
 /// heartbeat, have a majority in every committee that may be confirming blocks. `target` is the
 /// block of `link.target`.
 ///
 /// The next committee needs only one nomination of a block of its epoch, and even its signers may
-/// never have received that certificate. So it counts from the start of that epoch. Protocol version 1
-/// changes the committee without a nomination, so there the source's committee may be confirming too.
+/// never have received that certificate. So it counts from the start of that epoch, unless `handover`
+/// rules that out. Under protocol version 1, the source's committee may be confirming too.
 pub(super) fn has_every_majority(
     config: &ChainConfig,
     votes: &VotePool,
+    handover: &Handover,
     target: &AppliedBlock,
     link: &CheckpointLink,
     voted_seats: &Bitmap,
@@ -75,7 +129,9 @@ pub(super) fn has_every_majority(
     let committee = &target.praos.context().committee;
     let mut voter_ids = BTreeSet::from_iter(iter_pool_ids(committee, voted_seats));
     let mut last_index = link.target.snapshot_index;
-    if has_epoch_ended(config, target, link.target.round) {
+    if has_epoch_ended(config, target, link.target.round)
+        && !handover.is_pending(config, target, link)
+    {
         last_index += 1;
         if let Some(committee) = target.praos.get_committee(last_index) {
             let subject = VoteSubject::Heartbeat(link.target);

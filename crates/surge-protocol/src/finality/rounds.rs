@@ -11,7 +11,7 @@ use surge_ledger::{PoolId, Slot};
 use super::{
     Proofs,
     departures::DepartureDetector,
-    evidence::{Heartbeats, has_every_majority},
+    evidence::{Handover, Heartbeats, has_every_majority},
     get_committee, get_max_snapshot_index,
 };
 use crate::votes::VotePool;
@@ -26,6 +26,7 @@ pub(super) struct Rounds {
     config: Arc<ChainConfig>,
     voter: CheckpointVoter,
     heartbeats: Heartbeats,
+    handover: Handover,
     /// The link that was opened last, and the pool if it could vote then.
     open_link: Option<(CheckpointLink, Option<PoolId>)>,
     /// The newest round in which a majority of stake voted for a checkpoint on this node's chain.
@@ -57,6 +58,7 @@ impl Rounds {
             voter: CheckpointVoter::new(config.get_round(signing_floor)),
             heartbeats: Heartbeats::new(config.clone(), config.get_round(signing_floor)),
             config,
+            handover: Handover::default(),
             open_link: None,
             evidence_round: None,
             unobserved_round: None,
@@ -91,6 +93,11 @@ impl Rounds {
             .as_ref()
             .map(|(link, seats)| (link.target, Some((link, seats))));
         for (checkpoint, voters) in iter::once((state.justified, certified)).chain(voted) {
+            if let Some(((link, _), block)) = voters.zip(view.get_block(checkpoint.height))
+                && block.hash == checkpoint.block
+            {
+                (self.handover).record_majority(&self.config, view, block, link);
+            }
             if self.check_freshness(effects.now, checkpoint.round) {
                 self.record_evidence(
                     checkpoint,
@@ -231,7 +238,8 @@ impl Rounds {
                 > committee.total_stake() / 2;
         has_new_majority.then(|| {
             (
-                link,
+                // Some of the voters may have signed the nominee that this node omits.
+                self.contested_link.unwrap_or(link),
                 votes.collect_voted_seats(self.list_subjects(), &committee),
             )
         })
@@ -272,7 +280,7 @@ impl Rounds {
                 .config
                 .is_deep(block.height, view.tip().height + unexecuted_count)
             && voters.is_none_or(|(link, seats)| {
-                has_every_majority(&self.config, votes, block, link, seats)
+                has_every_majority(&self.config, votes, &self.handover, block, link, seats)
             })
         {
             self.evidence_round = Some(checkpoint.round);

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use surge_consensus::{testing::BlockContent, *};
 use surge_ledger::{StakeAction, verify_transaction};
-use surge_protocol::{ChainPoint, Problem};
+use surge_protocol::{ChainPoint, Problem, chain::ChainMessage};
 
 use crate::{
     confirmation::certify_link,
@@ -17,6 +17,21 @@ const EPOCH_LENGTH_SLOTS: u64 = 400;
 /// confirmed. Until then, three pools have `percents` of the stake. In epoch 2 the first has
 /// retired.
 pub fn create_committee_change(
+    percents: [u64; 3],
+    committee_size: u16,
+) -> (Harness, Arc<AppliedBlock>) {
+    let (mut harness, last_block) = run_until_committee_change(percents, committee_size);
+    let blocks = harness.create_fork(&last_block, 3);
+    harness.announce_tip(&blocks[2]);
+    harness.finalize_block(&last_block);
+    assert_eq!(harness.view.confirmed.hash, last_block.hash);
+    assert_eq!(blocks[0].praos.context().committee.seats().len(), 3);
+    harness.run_rounds(3);
+    (harness, last_block)
+}
+
+/// Returns a node at the start of epoch 2, and the last block of epoch 1.
+fn run_until_committee_change(
     percents: [u64; 3],
     committee_size: u16,
 ) -> (Harness, Arc<AppliedBlock>) {
@@ -45,13 +60,8 @@ pub fn create_committee_change(
     harness.send_block(&harness.forge_block(&harness.get_tip(), content));
     harness.run_until(network.config.get_slot_start(EPOCH_LENGTH_SLOTS));
     let last_block = harness.create_fork(&harness.get_tip(), 1).remove(0);
+    harness.announce_tip(&last_block);
     harness.run_until(network.config.get_slot_start(2 * EPOCH_LENGTH_SLOTS));
-    let blocks = harness.create_fork(&last_block, 3);
-    harness.announce_tip(&blocks[2]);
-    harness.finalize_block(&last_block);
-    assert_eq!(harness.view.confirmed.hash, last_block.hash);
-    assert_eq!(blocks[0].praos.context().committee.seats().len(), 3);
-    harness.run_rounds(3);
     (harness, last_block)
 }
 
@@ -167,5 +177,73 @@ fn heartbeat_completes_the_majority_of_the_next_committee() {
             harness.send_vote(1, VoteSubject::Heartbeat(target), target.snapshot_index + 1);
             assert_eq!(harness.readiness.may_report_absence(), is_ready);
         }
+    }
+}
+
+/// The certificate of the former committee that the node receives in one round.
+#[derive(Clone, Copy)]
+enum RoundResult {
+    OwnNominee,
+    NoNominee,
+    NextEpochNominee,
+    UnknownNominee,
+    Missed,
+}
+
+/// Returns whether the node may report an absence at the end of each round from the start of epoch 2.
+/// The pools of the next committee sign nothing, like those of an earlier release without a seat.
+fn list_absence_permissions(results: &[RoundResult]) -> Vec<bool> {
+    let (mut harness, last_block) = run_until_committee_change([80, 19, 1], 4);
+    let config = harness.network.config.clone();
+    let mut blocks = vec![last_block.clone()];
+    for index in 0..2 {
+        let content = BlockContent {
+            min_slot: 2 * EPOCH_LENGTH_SLOTS,
+            ..BlockContent::default()
+        };
+        blocks.push(harness.network.extend_chain(&blocks[index], content));
+    }
+    let first_round = config.get_round(harness.now);
+    harness.run_until(config.get_slot_start(blocks[2].slot));
+    harness.serve_blocks(&blocks);
+    harness.send_message(ChainMessage::Tip(ChainPoint::from(&*blocks[2])));
+    harness.run_for_ms(500);
+    harness.finalize_block(&last_block);
+    assert_eq!(harness.view.confirmed.hash, last_block.hash);
+    assert_eq!(config.get_round(harness.now), first_round);
+    Vec::from_iter(results.iter().zip(first_round..).map(|(result, round)| {
+        let nominee = match result {
+            RoundResult::OwnNominee => Some(last_block.hash),
+            RoundResult::NextEpochNominee => Some(blocks[1].hash),
+            RoundResult::UnknownNominee => Some(BlockHash::default()),
+            RoundResult::NoNominee | RoundResult::Missed => None,
+        };
+        if !matches!(result, RoundResult::Missed) {
+            certify_block(&mut harness, &last_block, nominee, 0..1);
+        }
+        harness.run_until(config.get_round_start(round + 1));
+        harness.readiness.may_report_absence()
+    }))
+}
+
+#[test]
+fn node_needs_no_heartbeat_while_every_round_rules_out_a_nomination_of_the_next_epoch() {
+    for result in [RoundResult::OwnNominee, RoundResult::NoNominee] {
+        assert_eq!(list_absence_permissions(&[result; 6]), [true; 6]);
+    }
+}
+
+#[test]
+fn former_committee_is_no_evidence_after_a_round_that_may_have_nominated_the_next_epoch() {
+    // The evidence of a round lasts through the next one.
+    for (result, ready_round_count) in [
+        (RoundResult::NextEpochNominee, 4),
+        (RoundResult::UnknownNominee, 4),
+        (RoundResult::Missed, 3),
+    ] {
+        let mut results = [RoundResult::OwnNominee; 7];
+        results[2] = result;
+        let expected = Vec::from_iter((0..7).map(|index| index < ready_round_count));
+        assert_eq!(list_absence_permissions(&results), expected);
     }
 }
