@@ -50,7 +50,7 @@ pub use database::Database;
 pub use directory::lock_directory;
 pub use error::StorageError;
 pub use history::{HistoryIndex, IndexedBlock, IndexedRange, Posting, PostingAmount, Totals};
-pub use outputs::OutputOrder;
+pub use outputs::{ListingOrder, OutputOrder};
 pub use priority::lower_thread_priority;
 pub use reader::Reader;
 pub use schema::{BlockRecord, CommitRecord};

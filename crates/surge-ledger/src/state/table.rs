@@ -33,6 +33,10 @@ pub trait OutputTable: Send + Sync {
     /// Returns the heights of the blocks among whose outputs the chain order is not known yet.
     fn get_unpositioned_heights(&self) -> Range<u64>;
 
+    /// Returns the height of the block that created an output. For an output of the blocks at
+    /// [`Self::get_unpositioned_heights`], it may be any of those heights.
+    fn get_creation_height(&self, reference: &OutputReference) -> Option<u64>;
+
     /// Returns whether [`Self::iter_references`] avoids reading every output. A store builds the
     /// index for that after its first query.
     fn has_index(&self) -> bool;
@@ -53,6 +57,19 @@ impl LedgerState {
     pub fn get_unpositioned_heights(&self) -> Range<u64> {
         let table = self.utxo.get_view().base.table;
         table.map_or(0..0, |table| table.get_unpositioned_heights())
+    }
+
+    /// Returns whether [`Self::iter_provisional_references`] sorts `reference` by reference, and not
+    /// in chain order, for `unordered_heights`.
+    pub fn is_unordered(
+        &self,
+        reference: &OutputReference,
+        unordered_heights: &Range<u64>,
+    ) -> bool {
+        !unordered_heights.is_empty()
+            && (self.utxo.get_view().base.table)
+                .and_then(|table| table.get_creation_height(reference))
+                .is_some_and(|height| unordered_heights.contains(&height))
     }
 
     /// Makes this state and its descendants read from `table`, which must hold exactly this state's

@@ -1,121 +1,129 @@
-//! Keeps the order of a client's list of outputs from its first page to its last.
+//! Serves a page of outputs only if it has the same items as that page of the chain order.
 //!
-//! After a backfill, the order changes from one block to the next. A client that names no block, as
-//! no Blockfrost SDK can, would then omit and repeat outputs that no transaction has touched.
+//! A page is an offset into a list, so pages form one list only if all of them have one order,
+//! whichever node serves them and whenever. After a snapshot sync, a node lacks the chain order among
+//! the outputs of the skipped blocks. Those are adjacent in every list, so the node knows each page
+//! that neither starts nor ends among them.
 
-use std::num::NonZero;
-use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
-use lru::LruCache;
-use parking_lot::Mutex;
-use surge_consensus::{AppliedBlock, Height};
-use surge_ledger::OutputKey;
-use surge_storage::{Database, OutputOrder};
+use itertools::Itertools;
+use surge_consensus::AppliedBlock;
+use surge_ledger::{OutputKey, OutputReference};
+use surge_protocol::Problem;
+use surge_storage::ListingOrder;
+use tokio::time::Instant;
 
-use super::access::ClientId;
 use super::chain::Chain;
-use super::error::ApiResult;
+use super::error::{ApiError, ApiResult};
+use super::paging::Paging;
+use super::state::{ApiState, QueryClass};
 
-const MAX_LISTING_COUNT: NonZero<usize> = NonZero::new(65_536).unwrap();
-/// A client that has requested no page of a list for this long has no listing in progress. Page
-/// numbers cannot tell: requests overlap, and several programs can share an address or a token.
-const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
+/// Time for which a query waits for the chain order, which the store builds just after the backfill.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(2);
+const ORDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// How a request relates to the other pages of its list.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum PageKind {
-    /// It names its block.
-    Pinned,
-    /// It could name a block but does not, and has this page number.
-    Unpinned(u32),
-    /// No page of its list can name a block. That is another list than one of the other kinds.
-    Unpinnable,
-}
-
-/// The flag is set for [`PageKind::Unpinnable`].
-type ListingKey = (ClientId, OutputKey, bool);
-
-/// The order of the last page that a client has read of one list.
-struct Listing {
-    unordered_heights: Range<Height>,
-    /// The greatest number of an unpinned page in that order, or `None` if it is unknown.
-    max_page_number: Option<u32>,
-    requested_at: Instant,
-}
-
-pub struct ListingOrders {
-    by_block: OutputOrder,
-    by_listing: Mutex<Option<LruCache<ListingKey, Listing>>>,
-    /// Stands for every listing that the start of the node may have interrupted.
-    interrupted: Listing,
-}
-
-impl ListingOrders {
-    pub fn new(database: &Database, confirmed: &AppliedBlock) -> Self {
-        // After a read error, the first query reads the order again.
-        let (by_block, unordered_heights) =
-            OutputOrder::recover(database, confirmed).unwrap_or_default();
-        Self {
-            by_block,
-            by_listing: Mutex::default(),
-            interrupted: Listing {
-                unordered_heights,
-                max_page_number: None,
-                requested_at: Instant::now(),
-            },
-        }
-    }
+/// The list of the outputs with `key` after `block`.
+pub struct Listing<'a> {
+    pub block: &'a AppliedBlock,
+    pub key: &'a OutputKey,
+    pub order: ListingOrder,
 }
 
 impl Chain<'_> {
-    /// Returns the heights whose outputs a list under `block` sorts by reference.
-    ///
-    /// A pinned page has the order of its block, and so has a first page that pinned ones can follow.
-    /// An unpinnable page, or the next unpinned one, has that of the last page that `client` has read.
-    pub fn select_listing_order(
+    pub fn begin_listing<'a>(
         &self,
-        block: &AppliedBlock,
-        client: ClientId,
-        key: &OutputKey,
-        kind: PageKind,
-    ) -> ApiResult<Range<Height>> {
-        let (orders, now) = (&self.state.listing_orders, Instant::now());
-        let mut heights =
-            (orders.by_block).select_unordered_heights(&self.state.database, block)?;
-        if kind == PageKind::Pinned {
-            return Ok(heights);
+        block: &'a AppliedBlock,
+        key: &'a OutputKey,
+    ) -> ApiResult<Listing<'a>> {
+        // Every peer may have pruned the skipped blocks, so the chain order may never be known.
+        let is_backfill_stalled = (self.readiness.problems().iter())
+            .any(|problem| matches!(problem, Problem::BackfillStalled(_)));
+        let order = self.state.output_order.select_order(
+            &self.state.database,
+            block,
+            self.view.confirmed.height,
+            is_backfill_stalled,
+        )?;
+        Ok(Listing { block, key, order })
+    }
+}
+
+impl Listing<'_> {
+    /// Returns the page of `items`, or `None` if the node lacks the order that decides its items.
+    /// They must be in the order of their references in this list, in the direction of `paging`.
+    pub fn select_page<T, const MAX_SIZE: usize>(
+        &self,
+        paging: Paging<MAX_SIZE>,
+        items: impl Iterator<Item = T>,
+        get_reference: impl Fn(&T) -> OutputReference,
+    ) -> Option<Vec<T>> {
+        let mut items = items.fuse();
+        let previous = (paging.get_offset().checked_sub(1)).and_then(|index| items.nth(index));
+        let page = Vec::from_iter(items.by_ref().take(paging.get_size()));
+        if self.order.is_provisional || self.order.unordered_heights.is_empty() {
+            return Some(page);
         }
-        let listing_key = (client, key.clone(), kind == PageKind::Unpinnable);
-        let mut listings = orders.by_listing.lock();
-        let stored = listings
-            .as_ref()
-            .and_then(|listings| listings.peek(&listing_key));
-        let previous = stored.unwrap_or(&orders.interrupted);
-        let page_number = match kind {
-            PageKind::Unpinned(number) => Some(number),
-            PageKind::Pinned | PageKind::Unpinnable => None,
-        };
-        let is_continued = page_number.is_none_or(|number| {
-            number > 1 && previous.max_page_number.is_none_or(|max| max == number - 1)
-        });
-        if !previous.unordered_heights.is_empty() && now < previous.requested_at + IDLE_TIMEOUT {
-            if is_continued && heights.is_empty() {
-                heights = previous.unordered_heights.clone();
-            }
-        } else if heights.is_empty() {
-            return Ok(heights);
+        let next = items.next();
+        let boundaries = [
+            previous.as_ref().zip(page.first()),
+            page.last().zip(next.as_ref()),
+        ];
+        let is_known = (boundaries.into_iter().flatten())
+            .all(|(left, right)| self.is_boundary_known(get_reference(left), get_reference(right)));
+        is_known.then_some(page)
+    }
+
+    /// Returns whether the chain order has the same outputs on each side of the boundary between
+    /// `left` and `right`.
+    fn is_boundary_known(&self, left: OutputReference, right: OutputReference) -> bool {
+        let (ledger, heights) = (&self.block.ledger, &self.order.unordered_heights);
+        let is_unordered = |reference: &_| ledger.is_unordered(reference, heights);
+        if ![left, right].iter().all(is_unordered) {
+            return true;
         }
-        let listing = Listing {
-            unordered_heights: heights.clone(),
-            max_page_number: match page_number {
-                Some(1) => page_number,
-                _ => page_number.max(previous.max_page_number),
-            },
-            requested_at: now,
+        // The outputs of one transaction are in chain order, unless another one may precede them.
+        let id = left.transaction_id;
+        id == right.transaction_id
+            && !(ledger.iter_references(self.key, false))
+                .dedup_by(|first, second| first.transaction_id == second.transaction_id)
+                .tuple_windows()
+                .filter(|(first, second)| {
+                    [first.transaction_id, second.transaction_id].contains(&id)
+                })
+                .take(2)
+                .any(|(first, second)| [first, second].iter().all(is_unordered))
+    }
+}
+
+impl ApiState {
+    /// Like [`Self::query_chain`], for a `query` that returns `None` if [`Listing::select_page`] does.
+    /// It then waits for the chain order without a thread, and fails with 503 after [`ORDER_TIMEOUT`].
+    pub(super) async fn query_page<T: Send + 'static>(
+        self: Arc<Self>,
+        class: QueryClass,
+        query: impl FnOnce(&Chain) -> ApiResult<Option<T>> + Clone + Send + 'static,
+    ) -> ApiResult<T> {
+        if let Some(page) = self.clone().query_chain(class, query.clone()).await? {
+            return Ok(page);
+        }
+        let get_heights = || {
+            self.get_view()
+                .chain
+                .tip()
+                .ledger
+                .get_unpositioned_heights()
         };
-        let listings = listings.get_or_insert_with(|| LruCache::new(MAX_LISTING_COUNT));
-        listings.put(listing_key, listing);
-        Ok(heights)
+        let deadline = Instant::now() + ORDER_TIMEOUT;
+        while !get_heights().is_empty() && Instant::now() < deadline {
+            tokio::time::sleep(ORDER_POLL_INTERVAL).await;
+        }
+        self.query_chain(class, query).await?.ok_or_else(|| {
+            ApiError::unavailable(
+                "this page starts or ends among the outputs of blocks that this node has not backfilled yet, \
+                 so their order is unknown; raise `count`, or ask another node",
+            )
+        })
     }
 }

@@ -7,18 +7,15 @@ use surge_ledger::{AssetId, Credential, EncodedOutput, Output, OutputKey, Output
 use surge_protocol::mempool::PendingView;
 
 use super::ApiState;
-use super::access::ClientId;
 use super::chain::{BlockSelector, Chain};
 use super::error::ApiResult;
-use super::listing_order::PageKind;
+use super::listing_order::Listing;
 use super::paging::Paging;
 
 /// The state whose outputs a list has.
 #[derive(Clone, Copy)]
 pub enum OutputSource {
     Block(BlockSelector),
-    /// The tip, for a client that cannot name a block.
-    Tip,
     /// The tip, once the live branch and the listed pending transactions have landed.
     Pending,
 }
@@ -37,60 +34,48 @@ pub fn iter_unspent(block: &AppliedBlock, key: &OutputKey) -> impl Iterator<Item
 }
 
 /// Returns one page of the outputs that have `key`, and that hold `asset` if it is given, with the
-/// hash of the block that it reflects.
+/// hash of the block that it reflects. Returns `None` if [`Listing::select_page`] does.
 pub fn list_outputs<const MAX_SIZE: usize>(
     chain: &Chain,
-    client: ClientId,
     source: OutputSource,
     key: &OutputKey,
     asset: Option<&AssetId>,
     paging: Paging<MAX_SIZE>,
-) -> ApiResult<(BlockHash, Vec<ListedOutput>)> {
-    let read_page = |block: &AppliedBlock, kind| {
-        let order = chain.select_listing_order(block, client, key, kind)?;
-        let page = chain.read_references(block, key, order, paging.is_reversed(), |references| {
-            select_page(block, references, &CreatedOutputs::new(), asset, paging)
-        });
-        Ok((block.hash, page))
-    };
+) -> ApiResult<Option<(BlockHash, Vec<ListedOutput>)>> {
     match source {
         OutputSource::Block(selector) => {
-            let block = chain.select_state(selector)?;
-            let kind = match selector {
-                BlockSelector::Latest => PageKind::Unpinned(paging.get_page_number()),
-                _ => PageKind::Pinned,
-            };
-            read_page(block, kind)
+            let listing = chain.begin_listing(chain.select_state(selector)?, key)?;
+            let page = chain.read_references(&listing, paging.is_reversed(), |references| {
+                select_page(&listing, references, &CreatedOutputs::new(), asset, paging)
+            });
+            Ok(page.map(|page| (listing.block.hash, page)))
         }
-        OutputSource::Tip => read_page(chain.get_verified_tip()?, PageKind::Unpinnable),
         OutputSource::Pending => {
             let pending = chain.state.pending.read_view();
             let chain = &chain.align_with(&pending)?;
-            let tip = chain.get_verified_tip()?;
-            let order = chain.select_listing_order(tip, client, key, PageKind::Unpinnable)?;
-            let (mut references, created) =
-                chain.read_references(tip, key, order, false, |references| {
-                    apply_pending(chain, &pending, key, references)
-                });
+            let listing = chain.begin_listing(chain.get_verified_tip()?, key)?;
+            let (mut references, created) = chain.read_references(&listing, false, |references| {
+                apply_pending(chain, &pending, key, references)
+            });
             drop(pending);
             if paging.is_reversed() {
                 references.reverse();
             }
-            let page = select_page(tip, references.into_iter(), &created, asset, paging);
-            Ok((tip.hash, page))
+            let page = select_page(&listing, references.into_iter(), &created, asset, paging);
+            Ok(page.map(|page| (listing.block.hash, page)))
         }
     }
 }
 
-/// Resolves one page of `references`, in `created` or else in the state after `block`.
+/// Resolves one page of `references`, in `created` or else in the state of `listing`.
 fn select_page<const MAX_SIZE: usize>(
-    block: &AppliedBlock,
+    listing: &Listing,
     references: impl Iterator<Item = OutputReference>,
     created: &CreatedOutputs,
     asset: Option<&AssetId>,
     paging: Paging<MAX_SIZE>,
-) -> Vec<ListedOutput> {
-    let get_output = block.ledger.create_output_lookup();
+) -> Option<Vec<ListedOutput>> {
+    let get_output = listing.block.ledger.create_output_lookup();
     let resolve_output = |reference| {
         let pending = created.get(&reference).cloned();
         Some(ListedOutput {
@@ -101,16 +86,14 @@ fn select_page<const MAX_SIZE: usize>(
     };
     match asset {
         Some(asset) => {
-            let outputs = references.filter_map(resolve_output);
-            paging.select_ordered_page(
-                outputs.filter(|listed| listed.output.value().get_quantity(asset) > 0),
-            )
+            let outputs = (references.filter_map(resolve_output))
+                .filter(|listed| listed.output.value().get_quantity(asset) > 0);
+            listing.select_page(paging, outputs, |listed| listed.reference)
         }
-        None => paging
-            .select_ordered_page(references)
-            .into_iter()
-            .filter_map(resolve_output)
-            .collect(),
+        None => {
+            let page = listing.select_page(paging, references, |reference| *reference)?;
+            Some(page.into_iter().filter_map(resolve_output).collect())
+        }
     }
 }
 

@@ -63,15 +63,20 @@ impl<const MAX_SIZE: usize> Paging<MAX_SIZE> {
 
     /// Returns the page of `items`, which are in the order that [`Self::is_reversed`] gives.
     pub fn select_ordered_page<T>(&self, items: impl Iterator<Item = T>) -> Vec<T> {
-        let size = self.count.map_or(DEFAULT_PAGE_SIZE, |count| count.0);
-        let offset = self
-            .page
-            .map_or(0, |page| (page.get() as usize - 1).saturating_mul(size));
-        items.skip(offset).take(size).collect()
+        items
+            .skip(self.get_offset())
+            .take(self.get_size())
+            .collect()
     }
 
-    pub fn get_page_number(&self) -> u32 {
-        self.page.map_or(1, NonZeroU32::get)
+    pub fn get_size(&self) -> usize {
+        self.count.map_or(DEFAULT_PAGE_SIZE, |count| count.0)
+    }
+
+    /// Returns the number of items before the page.
+    pub fn get_offset(&self) -> usize {
+        let page_index = self.page.map_or(0, |page| page.get() as usize - 1);
+        page_index.saturating_mul(self.get_size())
     }
 
     pub fn is_reversed(&self) -> bool {

@@ -12,11 +12,12 @@ use std::time::{Duration, Instant};
 
 use indexmap::IndexMap;
 use parking_lot::Mutex;
-use surge_consensus::{AppliedBlock, BlockHash, Height};
+use surge_consensus::{BlockHash, Height};
 use surge_ledger::{OutputKey, OutputReference};
 use surge_protocol::ChainView;
 
 use super::chain::{Chain, get_blocks_after};
+use super::listing_order::Listing;
 
 /// A key is cached after a scan that takes this long.
 const SLOW_SCAN_DURATION: Duration = Duration::from_millis(2);
@@ -45,16 +46,15 @@ enum Entry {
 pub struct ReferenceCache(Mutex<IndexMap<OutputKey, Entry>>);
 
 impl Chain<'_> {
-    /// Applies `consume` to the outputs with `key` after `block`, in chain order or its reverse.
-    /// Those that the blocks at `unordered_heights` created are sorted by reference instead.
+    /// Applies `consume` to the outputs of `listing`, in its order or the reverse.
     pub fn read_references<T>(
         &self,
-        block: &AppliedBlock,
-        key: &OutputKey,
-        unordered_heights: Range<Height>,
+        listing: &Listing,
         is_reversed: bool,
         consume: impl FnOnce(&mut dyn Iterator<Item = OutputReference>) -> T,
     ) -> T {
+        let (block, key) = (listing.block, listing.key);
+        let unordered_heights = listing.order.unordered_heights.clone();
         let cache = &self.state.reference_cache;
         let is_cacheable = block.hash == self.view.tip().hash;
         if is_cacheable

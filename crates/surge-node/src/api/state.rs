@@ -12,7 +12,7 @@ use surge_protocol::mempool::FeeFloor;
 use surge_protocol::{
     BranchView, ChainView, Notification, Problem, Readiness, SUSPENSION_THRESHOLD,
 };
-use surge_storage::Database;
+use surge_storage::{Database, OutputOrder};
 use tokio::sync::{mpsc, watch};
 
 use super::Submission;
@@ -22,7 +22,6 @@ use super::chain::Chain;
 use super::error::ApiResult;
 use super::genesis_outputs::GenesisOutputs;
 use super::history::Indexer;
-use super::listing_order::ListingOrders;
 use super::pending::PendingTransactions;
 use super::quota::{CLIENT_QUOTA, ClientQuota};
 use super::reference_cache::ReferenceCache;
@@ -73,7 +72,7 @@ pub struct ApiState {
     pub(super) pending: PendingTransactions,
     pub(super) fee_floor: Mutex<FeeFloor>,
     pub(super) reference_cache: ReferenceCache,
-    pub(super) listing_orders: ListingOrders,
+    pub(super) output_order: OutputOrder,
 
     /// The protocol's time and the host's uptime.
     last_tick_time: Mutex<Option<(Timestamp, Duration)>>,
@@ -101,7 +100,7 @@ impl ApiState {
         Arc::new(Self {
             config,
             genesis: GenesisOutputs::new(&genesis.ledger),
-            listing_orders: ListingOrders::new(&database, &confirmed),
+            output_order: OutputOrder::default(),
             database,
             submissions,
             metrics,

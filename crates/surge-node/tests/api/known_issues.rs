@@ -5,31 +5,6 @@ use surge_protocol::{BlockData, testing::create_snapshot_import};
 use super::*;
 
 #[tokio::test]
-#[should_panic(expected = "pages of two nodes omit outputs")]
-async fn pages_of_two_nodes_under_one_block_form_one_list_during_a_backfill() {
-    let (mut backfilling, mut complete) = (Fixture::start().await, Fixture::start().await);
-    let blocks = backfilling.skip_payments();
-    blocks.iter().for_each(|block| {
-        complete.adopt_block(
-            complete.network.extend_chain(
-                complete.view.tip(),
-                BlockContent {
-                    transactions: (block.body.transactions().iter())
-                        .map(|bytes| surge_ledger::verify_transaction(bytes).unwrap())
-                        .collect(),
-                    ..Default::default()
-                },
-            ),
-        )
-    });
-    let query = format!("&block={}", blocks[1].hash);
-    let first = backfilling.get_page("/v1", 1, &query).await;
-    let second = complete.get_page("/v1", 2, &query).await;
-    let omitted_count = paging::count_omitted([&first, &second], &blocks);
-    assert_eq!(omitted_count, 0, "pages of two nodes omit outputs");
-}
-
-#[tokio::test]
 #[should_panic(expected = "the metadata of a pruned mint is absent")]
 async fn an_asset_has_the_metadata_of_a_mint_that_an_earlier_release_pruned() {
     let mut fixture = Fixture::start_with_admin_token().await;

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use surge_ledger::{OutputKey, OutputReference};
-use surge_protocol::{BlockData, testing::create_snapshot_import};
+use surge_ledger::{Address, AssetId, Credential, Output, OutputKey, OutputReference};
+use surge_protocol::{BlockData, Problem, testing::create_snapshot_import};
 
 use super::*;
 
 const PAGE_SIZE: usize = 10;
+const PREFIXES: [&str; 3] = ["/v1", "/api/v0", "/pending/api/v0"];
 
 impl Fixture {
     /// Imports a snapshot that skips two blocks, each of which has a page of payments.
@@ -17,6 +18,11 @@ impl Fixture {
         for chunk in payments.chunks(PAGE_SIZE) {
             self.include_transactions(&Vec::from_iter(chunk));
         }
+        self.skip_unconfirmed_blocks()
+    }
+
+    /// Imports a snapshot of the tip, and returns the blocks that it skips.
+    pub fn skip_unconfirmed_blocks(&mut self) -> Vec<Arc<AppliedBlock>> {
         let blocks = std::mem::take(&mut self.view.unconfirmed);
         let import = create_snapshot_import(&self.network.config, &self.view.confirmed, &blocks);
         self.view.confirmed = import.target.clone();
@@ -55,18 +61,66 @@ impl Fixture {
             .unwrap();
     }
 
-    /// Returns a page of the wallet's outputs, newest first.
-    pub async fn get_page(&self, prefix: &str, page: usize, query: &str) -> Vec<OutputReference> {
+    /// Returns the rows of the list at `path`, or `None` after a 503.
+    async fn try_get_rows(&self, path: &str) -> Option<Vec<Value>> {
+        let (status, body) = send_request(self.begin_request(Method::GET, path)).await;
+        assert!([200, 503].contains(&status), "{path}: {body}");
+        (status == 200).then(|| serde_json::from_value(body).unwrap())
+    }
+
+    /// Returns the wallet's outputs that `query` selects, newest first, or `None` after a 503.
+    async fn try_list_outputs(&self, prefix: &str, query: &str) -> Option<Vec<OutputReference>> {
         let address = &self.network.wallet_address;
-        let path = format!(
-            "{prefix}/addresses/{address}/utxos?order=desc&count={PAGE_SIZE}&page={page}{query}"
-        );
-        let rows: Vec<Value> = serde_json::from_value(self.get_json(&path).await).unwrap();
-        Vec::from_iter(rows.iter().map(|row| {
+        let path = format!("{prefix}/addresses/{address}/utxos?order=desc&{query}");
+        let references = self.try_get_rows(&path).await?.into_iter().map(|row| {
             let id = row.get("tx_hash").unwrap_or(&row["transaction_id"]);
             let id: surge_ledger::TransactionId = serde_json::from_value(id.clone()).unwrap();
             id.get_output_reference(0)
-        }))
+        });
+        Some(references.collect())
+    }
+
+    async fn try_get_page(
+        &self,
+        prefix: &str,
+        page: usize,
+        query: &str,
+    ) -> Option<Vec<OutputReference>> {
+        let query = format!("count={PAGE_SIZE}&page={page}{query}");
+        self.try_list_outputs(prefix, &query).await
+    }
+
+    async fn get_page(&self, prefix: &str, page: usize, query: &str) -> Vec<OutputReference> {
+        self.try_get_page(prefix, page, query).await.unwrap()
+    }
+
+    /// Returns a transaction that mints one token for each of the key hashes with `owner_bytes`.
+    fn create_distribution(&self, fund_index: usize, owner_bytes: &[u8]) -> (Transaction, AssetId) {
+        let asset = self.create_mint(0, 1).1;
+        let value = surge_ledger::Value::from_coin(5_000_000).with_asset(asset.clone(), 1);
+        let mut builder = (self.network.begin_payment(fund_index))
+            .mint_asset(asset.clone(), owner_bytes.len() as i64)
+            .add_script(self.create_policy());
+        for byte in owner_bytes {
+            let owner = Credential::Key(surge_crypto::Hash28([*byte; 28]));
+            let output =
+                Output::with_attachments(&Address::new(0, owner, None), &value, None, None);
+            builder = builder.add_output(output.unwrap());
+        }
+        (self.network.sign_transaction(builder), asset)
+    }
+
+    /// Starts a node that has applied `blocks` itself.
+    async fn start_with_blocks(blocks: &[Arc<AppliedBlock>]) -> Self {
+        let mut fixture = Self::start().await;
+        for block in blocks {
+            let transactions = Vec::from_iter(
+                (block.body.transactions().iter())
+                    .map(|bytes| surge_ledger::verify_transaction(bytes).unwrap()),
+            );
+            fixture.include_transactions(&Vec::from_iter(&transactions));
+        }
+        fixture
     }
 }
 
@@ -75,7 +129,7 @@ fn list_created(block: &AppliedBlock) -> Vec<OutputReference> {
     ids.map(|id| id.get_output_reference(0)).collect()
 }
 
-pub fn count_omitted(pages: [&[OutputReference]; 2], blocks: &[Arc<AppliedBlock>]) -> usize {
+fn count_omitted(pages: [&[OutputReference]; 2], blocks: &[Arc<AppliedBlock>]) -> usize {
     let (listed, created) = (
         pages.concat(),
         blocks.iter().flat_map(|block| list_created(block)),
@@ -86,9 +140,10 @@ pub fn count_omitted(pages: [&[OutputReference]; 2], blocks: &[Arc<AppliedBlock>
 }
 
 #[tokio::test]
-async fn pages_under_one_block_form_one_list_across_a_backfill_and_a_restart() {
+async fn pages_under_one_block_form_one_list_across_a_stalled_backfill_and_a_restart() {
     let mut fixture = Fixture::start().await;
     let blocks = fixture.skip_payments();
+    fixture.set_problems([Problem::BackfillStalled(1)]);
     let query = format!("&block={}", fixture.view.tip().hash);
     let first = fixture.get_page("/v1", 1, "").await;
     for block in &blocks {
@@ -102,82 +157,135 @@ async fn pages_under_one_block_form_one_list_across_a_backfill_and_a_restart() {
 }
 
 #[tokio::test]
-async fn pages_without_a_block_keep_the_order_of_their_first_page() {
-    for prefix in ["/api/v0", "/pending/api/v0"] {
-        let mut fixture = Fixture::start().await;
-        let blocks = fixture.skip_payments();
-        let first = fixture.get_page(prefix, 1, "").await;
-        for block in &blocks {
-            fixture.backfill_block(block).await;
-            fixture.include_transactions(&[]);
-            let second = fixture.get_page(prefix, 2, "").await;
-            assert_eq!(count_omitted([&first, &second], &blocks), 0, "{prefix}");
+async fn pages_of_two_nodes_under_one_block_form_one_list_during_a_backfill() {
+    let mut backfilling = Fixture::start().await;
+    let blocks = backfilling.skip_payments();
+    let complete = Fixture::start_with_blocks(&blocks).await;
+    let query = format!("&block={}", blocks[1].hash);
+    let second = complete.get_page("/v1", 2, &query).await;
+    let mut first_pages = Vec::from_iter(backfilling.try_get_page("/v1", 1, &query).await);
+    for block in &blocks {
+        backfilling.backfill_block(block).await;
+        first_pages.push(backfilling.get_page("/v1", 1, &query).await);
+    }
+    for first in first_pages {
+        let omitted_count = count_omitted([&first, &second], &blocks);
+        assert_eq!(omitted_count, 0, "pages of two nodes omit outputs");
+    }
+}
+
+/// Every answer has the outputs of that page of the chain order, so any answers form one list.
+async fn check_pages_without_a_block(prefix: &str) {
+    let mut fixture = Fixture::start().await;
+    let blocks = fixture.skip_payments();
+    let expected = [(2, &blocks[0]), (1, &blocks[1])]
+        .map(|(page, block)| (page, Vec::from_iter(list_created(block).into_iter().rev())));
+    for block in &blocks {
+        for (page, expected) in &expected {
+            let actual = fixture.try_get_page(prefix, *page, "").await;
+            assert!(
+                actual.is_none_or(|actual| expected.iter().all(|item| actual.contains(item))),
+                "page {page} of {prefix} omits outputs"
+            );
         }
-        // Another list of the same client starts, and the first one continues.
-        let other_first = fixture.get_page(prefix, 1, "").await;
-        let second = fixture.get_page(prefix, 2, "").await;
-        for first in [&first, &other_first] {
-            assert_eq!(count_omitted([first, &second], &blocks), 0, "{prefix}");
+        fixture = fixture.restart().await;
+        fixture.backfill_block(block).await;
+        fixture.include_transactions(&[]);
+        fixture.confirm_blocks(1);
+    }
+    for _ in 0..2 {
+        for (page, expected) in &expected {
+            assert_eq!(&fixture.get_page(prefix, *page, "").await, expected);
         }
-        for (page, block) in [(1, &blocks[1]), (2, &blocks[0])] {
-            let expected = Vec::from_iter(list_created(block).into_iter().rev());
-            assert_eq!(fixture.get_page("/v1", page, "").await, expected);
+        fixture = fixture.restart().await;
+    }
+}
+
+#[tokio::test]
+async fn pages_without_a_block_form_one_list_in_any_request_order_and_across_restarts() {
+    let [v1, blockfrost, pending] = PREFIXES.map(check_pages_without_a_block);
+    tokio::join!(v1, blockfrost, pending);
+}
+
+#[tokio::test]
+async fn a_page_that_does_not_divide_the_skipped_outputs_is_served_during_a_backfill() {
+    let mut fixture = Fixture::start().await;
+    let blocks = fixture.skip_payments();
+    let later = fixture.network.create_payment(2 * PAGE_SIZE);
+    fixture.include_transactions(&[&later]);
+    for prefix in PREFIXES {
+        let newest = fixture.try_list_outputs(prefix, "count=1").await;
+        assert_eq!(newest.unwrap(), [later.id().get_output_reference(0)]);
+        for (page, expected_count) in [(1, 0), (2, 2 * PAGE_SIZE), (1_000, 2 * PAGE_SIZE)] {
+            let query = format!("count={}&page={page}", 2 * PAGE_SIZE + 1);
+            let listed = fixture.try_list_outputs(prefix, &query).await.unwrap();
+            assert_eq!(count_omitted([&listed, &[]], &blocks), expected_count);
         }
     }
 }
 
 #[tokio::test]
-async fn v1_pages_without_a_block_form_one_list_across_the_end_of_a_backfill() {
+async fn every_page_is_served_if_the_skipped_outputs_have_one_transaction() {
     let mut fixture = Fixture::start().await;
-    let blocks = fixture.skip_payments();
-    let first = fixture.get_page("/v1", 1, "").await;
-    for block in &blocks {
-        fixture.backfill_block(block).await;
-        fixture.include_transactions(&[]);
-    }
-    let second = fixture.get_page("/v1", 2, "").await;
-    let omitted_count = count_omitted([&first, &second], &blocks);
-    assert_eq!(omitted_count, 0, "pages without a block omit outputs");
+    let (transaction, _) = fixture.create_distribution(0, &[1; 3]);
+    fixture.include_transactions(&[&transaction]);
+    fixture.skip_unconfirmed_blocks();
+    let address = transaction.get_output(0).unwrap().address();
+    let path = format!("/v1/addresses/{address}/utxos?count=1&page=2");
+    assert_eq!(fixture.get_json(&path).await[0]["index"], 1);
+}
 
-    // The client's next listing may be pinned, and so must not depend on this node's memory.
-    let query = format!("&block={}", fixture.view.tip().hash);
-    let first = fixture.get_page("/v1", 1, &query).await;
-    assert_eq!(fixture.get_page("/v1", 1, "").await, first);
-    assert_eq!(
-        first,
-        Vec::from_iter(list_created(&blocks[1]).into_iter().rev())
+#[tokio::test]
+async fn a_backfilling_node_serves_no_other_page_of_an_asset_than_a_complete_node() {
+    let mut backfilling = Fixture::start().await;
+    let mut distributions = [[0, 1, 1], [1, 1, 2]]
+        .map(|owners| backfilling.create_distribution(owners[0].into(), &owners));
+    distributions.sort_by_key(|(transaction, _)| std::cmp::Reverse(transaction.id()));
+    let [(first, asset), (second, _)] = distributions;
+    backfilling.include_transactions(&[&first, &second]);
+    let complete = Fixture::start_with_blocks(&backfilling.skip_unconfirmed_blocks()).await;
+    let check_page = async |path: String| {
+        let expected = complete.try_get_rows(&path).await.unwrap();
+        let actual = backfilling.try_get_rows(&path).await;
+        assert!(actual.is_none_or(|rows| rows == expected), "{path}");
+    };
+    let address = first.get_output(1).unwrap().address();
+    tokio::join!(
+        check_page(format!("/api/v0/assets/{asset}/addresses?count=1")),
+        check_page(format!(
+            "/api/v0/assets/{asset}/addresses?count=1&order=desc"
+        )),
+        check_page(format!("/api/v0/addresses/{address}/utxos/{asset}?count=1")),
+        check_page(format!("/api/v0/addresses/{address}/utxos?count=1&page=4")),
     );
 }
 
 #[tokio::test]
-async fn a_client_that_pins_its_pages_returns_to_the_chain_order() {
+async fn a_node_whose_backfill_has_stalled_serves_every_page() {
     let mut fixture = Fixture::start().await;
     let blocks = fixture.skip_payments();
-    fixture.get_page("/v1", 1, "").await;
-    for block in &blocks {
-        fixture.backfill_block(block).await;
+    fixture.set_problems([Problem::BackfillStalled(1)]);
+    for prefix in PREFIXES {
+        let first = fixture.get_page(prefix, 1, "").await;
         fixture.include_transactions(&[]);
-    }
-    for (page, block) in [(1, &blocks[1]), (2, &blocks[0])] {
-        let expected = Vec::from_iter(list_created(block).into_iter().rev());
-        assert_eq!(fixture.get_page("/v1", page, "").await, expected);
+        let second = fixture.get_page(prefix, 2, "").await;
+        assert_eq!(count_omitted([&first, &second], &blocks), 0, "{prefix}");
     }
 }
 
 #[tokio::test]
-async fn pages_without_a_block_form_one_list_across_a_restart_during_a_backfill() {
-    for prefix in ["/api/v0", "/v1"] {
-        let mut fixture = Fixture::start().await;
-        let blocks = fixture.skip_payments();
-        let first = fixture.get_page(prefix, 1, "").await;
-        fixture = fixture.restart().await;
-        for block in &blocks {
-            fixture.backfill_block(block).await;
-            fixture.include_transactions(&[]);
-        }
-        let second = fixture.get_page(prefix, 2, "").await;
-        assert_eq!(count_omitted([&first, &second], &blocks), 0, "{prefix}");
-    }
+async fn a_second_stall_changes_no_page_of_an_earlier_block() {
+    let mut fixture = Fixture::start().await;
+    let blocks = fixture.skip_payments();
+    fixture.set_problems([Problem::BackfillStalled(1)]);
+    let during_stall = fixture.get_page("/v1", 2, "&block=2").await;
+    fixture.set_problems([]);
+    fixture.backfill_block(&blocks[0]).await;
+    fixture.include_transactions(&[]);
+    let after_stall = fixture.get_page("/v1", 2, "&block=3").await;
+    fixture.set_problems([Problem::BackfillStalled(2)]);
+    assert_eq!(fixture.get_page("/v1", 2, "&block=3").await, after_stall);
+    assert_eq!(fixture.get_page("/v1", 2, "&block=2").await, during_stall);
 }
 
 /// The migration gives the outputs of a history gap the position of the genesis outputs.
@@ -200,27 +308,29 @@ async fn the_provisional_order_of_a_store_of_format_2_starts_at_the_genesis() {
         }
     }
     let fixture = Fixture::start_in_directory(network, ApiConfig::default(), directory).await;
-    let heights = surge_storage::OutputOrder::default()
-        .select_unordered_heights(&fixture.database, fixture.view.tip());
-    assert_eq!(heights.unwrap(), 0..68);
+    let order = surge_storage::OutputOrder::default().select_order(
+        &fixture.database,
+        fixture.view.tip(),
+        0,
+        false,
+    );
+    assert_eq!(order.unwrap().unordered_heights, 0..68);
 }
 
 mod known_issues {
     use super::*;
 
     #[tokio::test]
-    #[should_panic(expected = "pages without a block omit outputs")]
-    async fn v1_pages_without_a_block_form_one_list_in_any_request_order_after_a_backfill() {
-        let mut fixture = Fixture::start().await;
-        let blocks = fixture.skip_payments();
-        fixture.get_page("/v1", 1, "").await;
-        for block in &blocks {
-            fixture.backfill_block(block).await;
-            fixture.include_transactions(&[]);
-        }
-        let second = fixture.get_page("/v1", 2, "").await;
-        let first = fixture.get_page("/v1", 1, "").await;
+    #[should_panic(expected = "pages in two orders omit outputs")]
+    async fn pages_of_a_node_whose_backfill_has_stalled_form_one_list_with_the_chain_order() {
+        let mut stalled = Fixture::start().await;
+        let blocks = stalled.skip_payments();
+        stalled.set_problems([Problem::BackfillStalled(1)]);
+        let complete = Fixture::start_with_blocks(&blocks).await;
+        let query = format!("&block={}", blocks[1].hash);
+        let first = stalled.get_page("/v1", 1, &query).await;
+        let second = complete.get_page("/v1", 2, &query).await;
         let omitted_count = count_omitted([&first, &second], &blocks);
-        assert_eq!(omitted_count, 0, "pages without a block omit outputs");
+        assert_eq!(omitted_count, 0, "pages in two orders omit outputs");
     }
 }

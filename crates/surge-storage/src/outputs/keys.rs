@@ -26,6 +26,10 @@ pub fn get_position(height: Height, index: u32) -> Position {
     (height << u32::BITS | u64::from(index)).to_be_bytes()
 }
 
+pub fn get_height(position: Position) -> Height {
+    Height::from_be_bytes(position) >> u32::BITS
+}
+
 impl Entry {
     /// Returns the reference at the end of the key.
     pub fn decode_reference(&self) -> Result<OutputReference> {

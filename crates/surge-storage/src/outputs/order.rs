@@ -1,8 +1,8 @@
-//! Gives the outputs under one block one order, although a backfill changes their positions.
+//! Tells which outputs under a block have no known chain order.
 //!
-//! A snapshot does not tell the order of the outputs that its skipped blocks created. The
-//! *provisional order* sorts all of those by reference, whether or not the backfill has reached
-//! them. A block that has been listed in that order keeps it, also after a restart.
+//! A snapshot does not tell the order of the outputs that its skipped blocks created, so lists sort
+//! those by reference until the backfill reaches them. While the backfill is stalled, that becomes
+//! the *provisional order* of each listed block, which keeps it, also after a restart.
 
 use std::fs::File;
 use std::ops::Range;
@@ -22,9 +22,8 @@ use crate::frame::{read_frame, write_frame};
 
 const FILE_NAME: &str = "provisional-order";
 
-#[derive(Default, PartialEq, Encode, Decode)]
+#[derive(Encode, Decode)]
 struct ProvisionalOrder {
-    /// The blocks whose outputs are sorted by reference.
     #[n(0)]
     unordered_heights: Range<Height>,
     /// The highest block that has been listed in this order.
@@ -32,83 +31,100 @@ struct ProvisionalOrder {
     max_listed_height: Height,
 }
 
+#[derive(Default, Encode, Decode)]
+struct StoredOrders {
+    /// The unpositioned outputs of the blocks below this height have the position of the genesis outputs.
+    #[n(0)]
+    migrated_end_height: Height,
+    /// One for each stall, oldest first.
+    #[n(1)]
+    provisional: Vec<ProvisionalOrder>,
+}
+
+/// The order of the lists under one block.
+pub struct ListingOrder {
+    /// The blocks whose outputs are sorted by reference.
+    pub unordered_heights: Range<Height>,
+    /// Whether the block keeps this order, even if the backfill reaches those blocks.
+    pub is_provisional: bool,
+}
+
 /// Selects the order of the lists of one [`Database`].
 #[derive(Default)]
-pub struct OutputOrder(Mutex<Option<ProvisionalOrder>>);
+pub struct OutputOrder(Mutex<Option<StoredOrders>>);
 
 impl OutputOrder {
-    /// Reads the stored order. Also returns its `unordered_heights` if the node may have been listing
-    /// outputs in it when it stopped at `confirmed`, and an empty range otherwise.
-    pub fn recover(database: &Database, confirmed: &AppliedBlock) -> Result<(Self, Range<Height>)> {
-        let order = read_order(&database.opener.directory.store.join(FILE_NAME))?;
-        let next_height = confirmed.ledger.get_unpositioned_heights().next();
-        let was_in_use = confirmed.height <= order.max_listed_height
-            || next_height.is_some_and(|height| order.unordered_heights.contains(&height));
-        let heights = if was_in_use {
-            order.unordered_heights.clone()
-        } else {
-            0..0
-        };
-        Ok((Self(Some(order).into()), heights))
-    }
-
-    /// Makes the provisional order of the store at `store_path` start at the genesis block, for a
-    /// store that has the unpositioned outputs below `end_height` there.
+    /// Records that the store at `store_path` has the unpositioned outputs below `end_height` at
+    /// the genesis block.
     pub(crate) fn store_from_genesis(store_path: &Path, end_height: Height) -> Result<()> {
-        let order = ProvisionalOrder {
-            unordered_heights: 0..end_height,
-            max_listed_height: 0,
+        let orders = StoredOrders {
+            migrated_end_height: end_height,
+            provisional: Vec::new(),
         };
         replace_file(&store_path.join(FILE_NAME), |file| {
-            write_frame(file, &order)
+            write_frame(file, &orders)
         })
     }
 
-    /// Returns the `unordered_heights` with which every list under `block` must be read.
-    pub fn select_unordered_heights(
+    /// Returns the order of the lists under `block`. No block below `confirmed_height` is listed any more.
+    pub fn select_order(
         &self,
         database: &Database,
         block: &AppliedBlock,
-    ) -> Result<Range<Height>> {
+        confirmed_height: Height,
+        is_backfill_stalled: bool,
+    ) -> Result<ListingOrder> {
         let get_path = || database.opener.directory.store.join(FILE_NAME);
         let mut guard = self.0.lock();
-        let order = match &mut *guard {
-            Some(order) => order,
-            unread => unread.insert(read_order(&get_path())?),
+        let orders = match &mut *guard {
+            Some(orders) => orders,
+            unread => unread.insert(read_orders(&get_path())?),
         };
         let mut heights = block.ledger.get_unpositioned_heights();
-        // A lower end belongs to a block from before the latest import.
-        if !heights.is_empty() && heights.end >= order.unordered_heights.end {
-            if heights.start < order.unordered_heights.end {
-                heights.start = heights.start.min(order.unordered_heights.start);
-            }
-            let extended = ProvisionalOrder {
-                unordered_heights: heights,
-                max_listed_height: order.max_listed_height.max(block.height),
-            };
-            if extended != *order {
-                // A full disk must not stop queries. Only pages that span a restart need the file.
-                if let Err(error) = replace_file(&get_path(), |file| write_frame(file, &extended)) {
-                    tracing::warn!(%error, "cannot store the provisional order of outputs");
-                }
-                *order = extended;
+        if heights.is_empty() {
+            heights = 0..0;
+        } else if heights.start < orders.migrated_end_height {
+            heights.start = 0;
+        }
+        // A higher end belongs to a later import, which has replaced the listed blocks.
+        let listed = orders.provisional.iter().find(|order| {
+            block.height <= order.max_listed_height && heights.end <= order.unordered_heights.end
+        });
+        if let Some(order) = listed {
+            return Ok(ListingOrder {
+                unordered_heights: order.unordered_heights.clone(),
+                is_provisional: true,
+            });
+        }
+        let is_provisional = is_backfill_stalled && !heights.is_empty();
+        if is_provisional {
+            orders.provisional.retain(|order| {
+                order.max_listed_height >= confirmed_height && order.unordered_heights != heights
+            });
+            orders.provisional.push(ProvisionalOrder {
+                unordered_heights: heights.clone(),
+                max_listed_height: block.height,
+            });
+            // A full disk must not stop queries. Only pages that span a restart need the file.
+            if let Err(error) = replace_file(&get_path(), |file| write_frame(file, orders)) {
+                tracing::warn!(%error, "cannot store the provisional order of outputs");
             }
         }
-        Ok(match block.height <= order.max_listed_height {
-            true => order.unordered_heights.clone(),
-            false => 0..0,
+        Ok(ListingOrder {
+            unordered_heights: heights,
+            is_provisional,
         })
     }
 }
 
-fn read_order(path: &Path) -> Result<ProvisionalOrder> {
+fn read_orders(path: &Path) -> Result<StoredOrders> {
     if !path.try_exists()? {
-        return Ok(ProvisionalOrder::default());
+        return Ok(StoredOrders::default());
     }
     match read_frame(&mut File::open(path)?) {
         Err(StorageError::Corrupt(cause)) => {
             tracing::warn!(cause, "ignoring the damaged provisional order of outputs");
-            Ok(ProvisionalOrder::default())
+            Ok(StoredOrders::default())
         }
         result => result,
     }

@@ -11,7 +11,9 @@ use surge_ledger::{
     Coin, Credential, Output, OutputKey, OutputReference, OutputTable, TransactionId,
 };
 
-use super::keys::{OUTPUT_TAG, Position, get_index_prefix, get_output_key, get_stake_key};
+use super::keys::{
+    OUTPUT_TAG, Position, get_height, get_index_prefix, get_output_key, get_stake_key,
+};
 use super::order::sort_unordered;
 use crate::error::Result;
 use crate::reader::CorruptionFlag;
@@ -158,6 +160,11 @@ impl OutputTable for Table {
 
     fn get_unpositioned_heights(&self) -> Range<Height> {
         self.unpositioned_heights.clone()
+    }
+
+    fn get_creation_height(&self, reference: &OutputReference) -> Option<Height> {
+        let stored = expect_read(&self.context.corruption, self.find_output(reference));
+        stored.map(|(position, _)| get_height(position))
     }
 
     fn has_index(&self) -> bool {

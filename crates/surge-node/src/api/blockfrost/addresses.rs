@@ -1,8 +1,8 @@
 //! The balance, the outputs and the history of an address or a payment credential.
 
-use axum::Extension;
 use axum::extract::{Path, Query, State};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -14,7 +14,7 @@ use super::Paging;
 use super::format::{OutputDescription, describe_output, get_slot_time, sum_amounts};
 use crate::api::access::Client;
 use crate::api::base_url::BaseUrlOptions;
-use crate::api::chain::{Chain, select_transaction_id};
+use crate::api::chain::{BlockSelector, Chain, select_transaction_id};
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::history::Term;
 use crate::api::outputs::{OutputSource, iter_unspent, list_outputs};
@@ -57,14 +57,12 @@ pub async fn describe_address(
 #[utoipa::path(get, path = "/api/v0/addresses/{address}/utxos", tag = "blockfrost", params(AddressPath, Paging), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_address_outputs(
     state: SharedState,
-    client: Extension<Client>,
     options: Extension<BaseUrlOptions>,
     Path(path): Path<AddressPath>,
     paging: Query<Paging>,
 ) -> ApiResult<Response> {
     list_asset_outputs(
         state,
-        client,
         options,
         Path((path.address, "lovelace".into())),
         paging,
@@ -90,7 +88,6 @@ struct UnspentDescription {
 )]
 pub async fn list_asset_outputs(
     State(state): SharedState,
-    Extension(client): Extension<Client>,
     Extension(options): Extension<BaseUrlOptions>,
     Path((address, unit)): Path<(String, String)>,
     Query(paging): Query<Paging>,
@@ -102,10 +99,12 @@ pub async fn list_asset_outputs(
         .map_err(ApiError::bad_request)?;
     let source = match options.includes_pending {
         true => OutputSource::Pending,
-        false => OutputSource::Tip,
+        false => OutputSource::Block(BlockSelector::Latest),
     };
     let describe = move |chain: &Chain| {
-        let (_, outputs) = list_outputs(chain, client.id, source, &key, asset.as_ref(), paging)?;
+        let Some((_, outputs)) = list_outputs(chain, source, &key, asset.as_ref(), paging)? else {
+            return Ok(None);
+        };
         let descriptions = outputs.iter().map(|listed| {
             let block = chain.find_block_hash(&listed.reference.transaction_id)?;
             Ok(UnspentDescription {
@@ -113,9 +112,10 @@ pub async fn list_asset_outputs(
                 block: block.map(|hash| hash.to_string()).unwrap_or_default(),
             })
         });
-        descriptions.collect::<ApiResult<Vec<_>>>()
+        let descriptions = descriptions.collect::<ApiResult<Vec<_>>>()?;
+        Ok(Some(Json(descriptions).into_response()))
     };
-    state.query_json(QueryClass::Address, describe).await
+    state.query_page(QueryClass::Address, describe).await
 }
 
 /// Limits a history. Each bound is inclusive: a height, or `height:index`.

@@ -2,16 +2,16 @@
 
 use std::collections::VecDeque;
 
-use axum::Extension;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use indexmap::IndexMap;
 use pallas_primitives::{BigInt, PlutusData};
 use serde::Serialize;
 use serde_json::{Value, json, value::RawValue};
 use surge_crypto::Hash28;
-use surge_ledger::{Address, AssetId, OutputKey};
+use surge_ledger::{Address, AssetId, OutputKey, OutputReference};
 
 use super::addresses::{HistoryRange, describe_history};
 use super::format::encode_bech32;
@@ -21,7 +21,6 @@ use crate::api::access::Client;
 use crate::api::chain::Chain;
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::history::{Match, Term};
-use crate::api::listing_order::PageKind;
 use crate::api::outputs::iter_unspent;
 use crate::api::paths::AssetPath;
 use crate::api::routes::SharedState;
@@ -252,25 +251,35 @@ pub async fn list_asset_addresses(
     Query(paging): Query<Paging>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
-        let mut holdings = IndexMap::<Address, u128>::new();
+        let mut holdings = IndexMap::<Address, (OutputReference, u128)>::new();
         let (tip, key) = (
             chain.get_verified_tip()?,
             OutputKey::Asset(path.asset.clone()),
         );
-        let order = chain.select_listing_order(tip, client.id, &key, PageKind::Unpinnable)?;
-        let references = tip.ledger.iter_provisional_references(&key, order, false);
+        let listing = chain.begin_listing(tip, &key)?;
+        let heights = listing.order.unordered_heights.clone();
         let get_output = tip.ledger.create_output_lookup();
-        for output in references.filter_map(|reference| get_output(&reference)) {
-            *holdings.entry(output.address()).or_default() +=
-                u128::from(output.value().get_quantity(&path.asset));
+        for reference in tip.ledger.iter_provisional_references(&key, heights, false) {
+            if let Some(output) = get_output(&reference) {
+                let (_, quantity) = holdings.entry(output.address()).or_insert((reference, 0));
+                *quantity += u128::from(output.value().get_quantity(&path.asset));
+            }
         }
-        let page = paging.select_page(holdings.into_iter());
+        if paging.is_reversed() {
+            holdings.reverse();
+        }
+        let Some(page) =
+            listing.select_page(paging, holdings.into_iter(), |(_, (oldest, _))| *oldest)
+        else {
+            return Ok(None);
+        };
         let page = require_known_asset(chain, &client, &path.asset, page)?.into_iter();
-        Ok(Value::from_iter(page.map(
-            |(address, quantity)| json!({"address": address, "quantity": quantity.to_string()}),
-        )))
+        let rows = page.map(
+            |(address, (_, quantity))| json!({"address": address, "quantity": quantity.to_string()}),
+        );
+        Ok(Some(Json(Value::from_iter(rows)).into_response()))
     };
-    state.query_json(QueryClass::Bulk, describe).await
+    state.query_page(QueryClass::Bulk, describe).await
 }
 
 /// Lists the assets of a policy, in the order of their first mint.

@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, Json};
 use serde::Deserialize;
 use surge_consensus::{Committee, Parameters};
 use surge_ledger::{PoolId, RewardAddress};
 use utoipa::IntoParams;
 
-use crate::api::access::Client;
 use crate::api::chain::{BlockSelector, Chain};
 use crate::api::chunked_text::{ChunkedText, LazyArray};
 use crate::api::error::{ApiError, ApiResult};
@@ -69,7 +68,6 @@ pub struct OutputQuery {
 #[utoipa::path(get, path = "/v1/addresses/{address}/utxos", params(AddressPath, Paging, OutputQuery), responses((status = 200, body = Vec<UnspentOutput>)))]
 pub async fn list_unspent_outputs(
     State(state): SharedState,
-    Extension(client): Extension<Client>,
     Path(path): Path<AddressPath>,
     Query(paging): Query<Paging>,
     Query(query): Query<OutputQuery>,
@@ -87,7 +85,9 @@ pub async fn list_unspent_outputs(
     };
     let quota = state.get_request_quota();
     let create_page = move |chain: &Chain| {
-        let (hash, outputs) = list_outputs(chain, client.id, source, &key, None, paging)?;
+        let Some((hash, outputs)) = list_outputs(chain, source, &key, None, paging)? else {
+            return Ok(None);
+        };
         let mut text = ChunkedText::default();
         text.append_array(LazyArray::new(
             outputs,
@@ -95,9 +95,10 @@ pub async fn list_unspent_outputs(
             |listed| UnspentOutput::from(listed),
         ));
         let response = text.into_json_response(quota, QueryClass::Address);
-        Ok(([("surge-block", hash.to_string())], response).into_response())
+        let headers = [("surge-block", hash.to_string())];
+        Ok(Some((headers, response).into_response()))
     };
-    state.query_chain(QueryClass::Address, create_page).await
+    state.query_page(QueryClass::Address, create_page).await
 }
 
 #[derive(Deserialize, IntoParams)]
