@@ -16,11 +16,15 @@ use surge_ledger::{Coin, ProtocolVersion};
 
 use crate::{
     Effects, Notification, Output, PeerId, Priority, Problem, VersionedMessage, peers::PeerWeight,
+    token_bucket::TokenBucket,
 };
 
 /// Clocks that differ by more cannot agree on whether an announcement was on time.
 const MAX_OFFSET_US: i128 = 1_000_000;
 const QUERY_INTERVAL: Duration = Duration::from_secs(4);
+/// Limits the reports to one peer. A correct peer needs one per connection and [`QUERY_INTERVAL`].
+const REPORTS_PER_S: u64 = 1;
+const BURST_REPORT_COUNT: u64 = 4;
 /// A step is accepted after this long if no peer with stake has reported its clock.
 const UNCONFIRMED_STEP_DELAY: Duration = Duration::from_secs(60);
 /// The time cannot go back, so it runs this many times slower until the wall clock has caught up.
@@ -44,12 +48,30 @@ impl VersionedMessage for ClockMessage {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct PeerClock {
     /// The monotonic time of the unanswered query.
     queried_at: Option<Timestamp>,
     /// Contains the peer's offset however long the query and the report were delayed.
     offset_range_us: Option<RangeInclusive<i128>>,
+    report_allowance: TokenBucket,
+    /// A query above the rate limit is answered later, because a peer never repeats one.
+    is_report_due: bool,
+}
+
+impl PeerClock {
+    fn send_due_report(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        monotonic_time: Timestamp,
+        reported_time: Timestamp,
+    ) {
+        if self.is_report_due && self.report_allowance.try_take(monotonic_time, 1) {
+            self.is_report_due = false;
+            effects.send(peer, Priority::Control, ClockMessage::Report(reported_time));
+        }
+    }
 }
 
 /// How the peers' clocks compare with the local wall clock.
@@ -162,7 +184,13 @@ impl Clock {
     }
 
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId) {
-        self.peers.entry(peer).or_default().queried_at = Some(self.monotonic_time);
+        let clock = PeerClock {
+            queried_at: Some(self.monotonic_time),
+            offset_range_us: None,
+            report_allowance: TokenBucket::new(REPORTS_PER_S, BURST_REPORT_COUNT),
+            is_report_due: false,
+        };
+        self.peers.insert(peer, clock);
         effects.send(peer, Priority::Control, ClockMessage::Query);
     }
 
@@ -174,8 +202,11 @@ impl Clock {
     pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: ClockMessage) {
         match message {
             ClockMessage::Query => {
-                let report = ClockMessage::Report(self.apply_offset(self.accepted_offset_us));
-                effects.send(peer, Priority::Control, report);
+                let reported_time = self.apply_offset(self.accepted_offset_us);
+                if let Some(clock) = self.peers.get_mut(&peer) {
+                    clock.is_report_due = true;
+                    clock.send_due_report(effects, peer, self.monotonic_time, reported_time);
+                }
             }
             ClockMessage::Report(time) => {
                 if let Some(clock) = self.peers.get_mut(&peer)
@@ -209,6 +240,10 @@ impl Clock {
             }
         };
         let now = self.monotonic_time;
+        let reported_time = self.apply_offset(self.accepted_offset_us);
+        for (&peer, clock) in &mut self.peers {
+            clock.send_due_report(effects, peer, now, reported_time);
+        }
         if self.query_at <= now {
             self.query_at = now + QUERY_INTERVAL;
             effects.notify(Notification::ClockCompared {

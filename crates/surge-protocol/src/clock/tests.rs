@@ -345,3 +345,31 @@ fn pool_whose_clock_no_peer_shares_does_not_sign_although_the_chain_has_halted()
         Some(Problem::ClockDisagreement)
     );
 }
+
+#[test]
+fn queries_of_one_peer_have_a_rate_limit_and_the_last_one_is_answered() {
+    let mut fixture = Fixture::new(0, &[(70, true, 0)]);
+    let (clock, effects) = (&mut fixture.clock, &mut fixture.effects);
+    let count_reports = |effects: &mut Effects| {
+        let outputs = std::iter::from_fn(|| effects.poll_output());
+        let is_report = |output: &Output| {
+            matches!(
+                output,
+                Output::Send {
+                    message: crate::Message::Clock(ClockMessage::Report(_)),
+                    ..
+                }
+            )
+        };
+        outputs.filter(is_report).count()
+    };
+    for _ in 0..10_000 {
+        clock.handle_message(effects, PeerId(0), ClockMessage::Query);
+    }
+    assert_eq!(count_reports(effects) as u64, BURST_REPORT_COUNT);
+    for (time_s, expected_count) in [(1, 1), (2, 0)] {
+        clock.advance_time(fixture.true_time + Duration::from_secs(time_s));
+        clock.handle_tick(effects, None, None, |_| fixture.peers[0].0);
+        assert_eq!(count_reports(effects), expected_count);
+    }
+}

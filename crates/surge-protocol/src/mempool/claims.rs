@@ -16,12 +16,14 @@ use super::{
     MempoolMessage, PROPAGATION_DELAY, SERVICE_INTERVAL,
     local::{LocalTransactions, Stage},
 };
-use crate::{Effects, PeerId, Priority};
+use crate::{Effects, PeerId, Priority, token_bucket::TokenBucket};
 
 /// Blocks between changes of the root.
 const ROOT_INTERVAL_BLOCKS: u64 = 12;
 /// Most keys in one message, and so sent per [`SERVICE_INTERVAL`]. It also bounds a generation.
 const MAX_KEYS_PER_MESSAGE: usize = 800;
+/// The rate at which a correct node sends keys.
+const KEYS_PER_S: u64 = MAX_KEYS_PER_MESSAGE as u64 * 1_000 / SERVICE_INTERVAL.as_millis() as u64;
 
 /// Hash of a transaction's inputs and fee. Copies and double spends of equal fee share a key. A conflict
 /// with a higher fee is not delayed, and neither is a batch that is rebuilt from some of its inputs.
@@ -43,6 +45,8 @@ struct Neighbor {
     hop_delay_ms: u16,
     /// The root and delay that it advertised last.
     route: Option<(BlockHash, u16)>,
+    /// Counts its claimed keys. Claims above the limit are ignored, which grants them.
+    key_allowance: TokenBucket,
 }
 
 #[derive(Debug, Default)]
@@ -72,6 +76,10 @@ impl ClaimTree {
             Neighbor {
                 hop_delay_ms: hop_delay.as_millis() as u16,
                 route: None,
+                key_allowance: TokenBucket::new(
+                    KEYS_PER_S,
+                    KEYS_PER_S * PROPAGATION_DELAY.as_secs(),
+                ),
             },
         );
         self.send_route(effects, peer);
@@ -150,6 +158,13 @@ impl ClaimTree {
                 keys.len()
             );
             return effects.report_violation(peer, reason);
+        }
+        if (self.neighbors.get_mut(&peer)).is_some_and(|neighbor| {
+            !neighbor
+                .key_allowance
+                .try_take(effects.now, keys.len() as u64)
+        }) {
+            return;
         }
         keys.retain(|key| !self.register_claim(*key, Claimant::Peer(peer)));
         if !keys.is_empty() {

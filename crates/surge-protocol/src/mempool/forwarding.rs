@@ -16,10 +16,16 @@ use super::{
     JobOutput, MAINTENANCE_INTERVAL, Mempool, MempoolJobResult, MempoolMessage, batches::Views,
     fees::WORK_PER_BYTE, local::Stage, scripts::Submitter, work_queue::WorkQueue,
 };
-use crate::{Effects, Job, JobPriority, PeerId, Priority, cost, jobs::MAX_BACKLOG};
+use crate::{
+    Effects, Job, JobPriority, Message, PeerId, Priority, cost, jobs::MAX_BACKLOG,
+    token_bucket::TokenBucket,
+};
 
 /// Transactions that peers refuse use at most this fraction of the link, in equal parts per peer.
 const REFUSED_LINK_DIVISOR: usize = 4;
+/// The link time for refusals of one peer's unverified batches. An id is under a quarter of a
+/// transaction, so a correct peer with an equal link stays below it. Any other times out.
+const REFUSAL_US_PER_S: u64 = 1_000_000 / (4 * REFUSED_LINK_DIVISOR as u64);
 
 /// A forwarded batch after its stateless checks.
 pub(super) type VerifiedBatch = (
@@ -45,6 +51,7 @@ struct PeerState {
     backoff_time: Timestamp,
     /// The peer is no target until this time, even if there is no other.
     resume_time: Timestamp,
+    refusal_allowance_us: TokenBucket,
 }
 
 impl PeerState {
@@ -80,6 +87,7 @@ impl Forwarder {
             unsent: Vec::new(),
             backoff_time: Timestamp::default(),
             resume_time: Timestamp::default(),
+            refusal_allowance_us: TokenBucket::new(REFUSAL_US_PER_S, 3 * REFUSAL_US_PER_S),
         };
         self.peers.insert(peer, state);
     }
@@ -146,11 +154,25 @@ impl Forwarder {
         let work = size as Work * WORK_PER_BYTE
             + (count as Work + 1) * cost::VERIFY_TRANSACTION.as_nanos() as Work;
         if !self.unverified.has_capacity(&peer, work) {
+            let Some(PeerState {
+                refusal_allowance_us,
+                ..
+            }) = self.peers.get_mut(&peer)
+            else {
+                return;
+            };
+            if !refusal_allowance_us.has_tokens(effects.now) {
+                return;
+            }
             let ids = encodings
                 .iter()
                 .flat_map(|bytes| compute_transaction_id(bytes))
                 .collect();
-            return effects.send(peer, Priority::Committed, MempoolMessage::Refuse(ids));
+            let refusal = Message::from(MempoolMessage::Refuse(ids));
+            let link_time =
+                (effects.limits.base).compute_transfer_time(refusal.count_control_bytes());
+            refusal_allowance_us.take(effects.now, link_time.as_micros().max(1) as u64);
+            return effects.send(peer, Priority::Committed, refusal);
         }
         self.unverified.push_request(peer, (peer, encodings), work);
         self.start_verification(effects);

@@ -169,6 +169,43 @@ fn malformed_messages_are_violations() {
 }
 
 #[test]
+fn denials_for_one_peer_have_a_rate_limit_that_a_correct_peer_does_not_reach() {
+    let mut node = create_nodes(&create_network()).remove(0);
+    let claim = MempoolMessage::Claim(Vec::from_iter(0..800));
+    deliver_message(&mut node, 1, claim.clone());
+    let count_denials = |node: &mut TestNode, claim_count| {
+        node.sent.clear();
+        (0..claim_count).for_each(|_| deliver_message(node, RELAY, claim.clone()));
+        node.sent.len()
+    };
+    assert_eq!(count_denials(&mut node, 1_000), 20);
+    for _ in 0..10 {
+        node.advance_step();
+        assert_eq!(count_denials(&mut node, 1), 1);
+    }
+}
+
+#[test]
+fn refusals_of_unverified_transactions_take_a_bounded_part_of_the_link() {
+    let network = create_network();
+    let mut node = create_nodes(&network).remove(0);
+    let transaction = EncodedTransaction(network.create_payment(0).bytes().clone());
+    // No job runs, so the queue of the peer stays full.
+    for _ in 0..5_000 {
+        let message = MempoolMessage::Forward(vec![transaction.clone(); 30]);
+        (node.mempool).handle_message(&mut node.effects, PeerId(RELAY as u64), message);
+    }
+    let outputs = std::iter::from_fn(|| node.effects.poll_output());
+    let sizes = outputs.map(|output| match output {
+        surge_protocol::Output::Send { message, .. } => minicbor::len(&message) as u64,
+        _ => 0,
+    });
+    let sent_bytes: u64 = sizes.sum();
+    let max_bytes = node.effects.limits.base.link_bytes_per_s / 4;
+    assert!((1..=max_bytes).contains(&sent_bytes), "sent {sent_bytes} B");
+}
+
+#[test]
 fn reported_waits_have_a_bounded_effect_and_only_with_stake_and_late_selection() {
     let report = WaitReport {
         link_wait_ms: u16::MAX,

@@ -175,12 +175,12 @@ fn node_without_bundles_relays_only_compact_segments_and_not_for_long() {
     }
 }
 
-#[test]
-fn pool_is_served_the_headers_of_four_hours_within_40_s_and_little_more() {
+/// Returns the number of headers that the node serves to a pool in `duration_s`.
+fn count_served_headers(duration_s: u64) -> usize {
     let mut harness = Harness::new(ChainRule::Pipelined);
     let blocks = harness.create_fork(&harness.get_tip(), 32);
     harness.announce_tip(&blocks[31]);
-    for _ in 0..400 {
+    for _ in 0..10 * duration_s {
         harness.send_message(ChainMessage::GetHeaders {
             from_height: 1,
             target: blocks[31].hash,
@@ -194,9 +194,26 @@ fn pool_is_served_the_headers_of_four_hours_within_40_s_and_little_more() {
             ChainMessage::Headers(headers) => headers.len(),
             _ => 0,
         });
-    let header_count: usize = counts.sum();
+    counts.sum()
+}
+
+#[test]
+fn pool_is_served_the_headers_of_four_hours_within_40_s_and_little_more() {
+    let header_count = count_served_headers(40);
     assert!(
         (5_760..8_000).contains(&header_count),
         "{header_count} headers"
     );
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "headers in 60 s; expected 17280")]
+    fn one_peer_serves_the_headers_of_twelve_hours_within_60_s() {
+        let (header_count, expected_count) = (super::count_served_headers(60), 12 * 1_440);
+        assert!(
+            header_count >= expected_count,
+            "served {header_count} headers in 60 s; expected {expected_count}"
+        );
+    }
 }
