@@ -329,6 +329,18 @@ impl Clock {
         }
     }
 
+    pub fn get_monotonic_time(&self) -> Timestamp {
+        self.monotonic_time
+    }
+
+    /// Returns how far the protocol's time is behind the clocks of peers that outvote it.
+    pub fn get_outvoted_lag(&self) -> Duration {
+        match self.is_outvoted {
+            true => self.get_peer_lead(),
+            false => Duration::ZERO,
+        }
+    }
+
     /// Returns how far the clocks of over a tenth of the peers' stake are ahead of the protocol's time.
     pub fn get_peer_lead(&self) -> Duration {
         let lead_us = (self.leading_offset_us)

@@ -173,11 +173,10 @@ impl Finality {
         self.recorded.is_empty() && self.record_state == RecordState::Current
     }
 
-    /// Whether a majority of stake has recently voted for a checkpoint that is deep in the chain.
-    pub fn has_majority_evidence(&self, effects: &Effects) -> bool {
-        self.rounds.evidence_round.is_some_and(|round| {
-            effects.now < self.config.get_round_start(round) + effects.limits.sync.evidence_lifetime
-        })
+    /// Returns the start of the newest round in which a majority of stake voted for a checkpoint that
+    /// is deep in the chain.
+    pub fn get_evidence_time(&self) -> Option<Timestamp> {
+        (self.rounds.evidence_round).map(|round| self.config.get_round_start(round))
     }
 
     /// Fetches the finality proof of the block at `height`, in place of any demanded earlier.

@@ -225,6 +225,7 @@ impl Node {
             &mut self.votes,
             self.pool_keys.as_ref().filter(|_| may_sign),
         );
+        (self.sync).check_evidence(effects, &self.finality, &self.clock);
         self.endorsement.validation_window = self.mempool.get_validation_window();
         self.endorsement.handle_tick(effects);
         self.votes.handle_tick(effects);
@@ -337,8 +338,10 @@ impl Node {
 
 impl StateMachine for Node {
     fn handle_event(&mut self, now: Timestamp, event: Event) {
+        let monotonic_gap = now.duration_since(self.clock.get_monotonic_time());
         let now = self.clock.advance_time(now);
-        let was_suspended = now.duration_since(self.effects.now) >= SUSPENSION_THRESHOLD;
+        let was_suspended =
+            now.duration_since(self.effects.now).max(monotonic_gap) >= SUSPENSION_THRESHOLD;
         self.effects.now = now;
         if was_suspended {
             self.effects.resume_time = now;

@@ -206,7 +206,13 @@ impl Node {
             sync.backfill.add_snapshot_import(effects, &import);
             chain.write_snapshot_import(effects, import);
         }
-        sync.update_status(effects, chain, finality, self.endorsement.has_overdue_eb());
+        sync.update_status(
+            effects,
+            chain,
+            finality,
+            &self.clock,
+            self.endorsement.has_overdue_eb(),
+        );
     }
 
     fn route_endorsement_event(&mut self, event: EndorsementEvent) {

@@ -5,6 +5,7 @@
 //! the transaction data that it went without.
 
 mod backfill;
+mod evidence_age;
 mod outcomes;
 pub(crate) mod readiness;
 mod snapshot;
@@ -16,11 +17,14 @@ use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{BlockError, BlockOutcome, ChainConfig, Checkpoint, Height, SnapshotBlock};
 use surge_ledger::PoolId;
 
-use self::{backfill::Backfill, snapshot::SnapshotSync, status::SyncStatus};
+use self::{
+    backfill::Backfill, evidence_age::EvidenceAge, snapshot::SnapshotSync, status::SyncStatus,
+};
 use crate::{
     ChainPoint, ChainView, ConfirmedBlock, Effects, Metric, NodeSettings, PeerId, PeerInfo,
     Priority, Problem, RecoveredState, VersionedMessage,
     chain::{Chain, ChainMessage},
+    clock::Clock,
     finality::Finality,
     token_bucket::TokenBucket,
 };
@@ -80,6 +84,7 @@ struct Peer {
 pub(crate) struct Synchronizer {
     peers: BTreeMap<PeerId, Peer>,
     status: SyncStatus,
+    evidence_age: EvidenceAge,
     pub snapshot: SnapshotSync,
     pub backfill: Backfill,
 }
@@ -96,6 +101,7 @@ impl Synchronizer {
         Self {
             peers: BTreeMap::new(),
             status: SyncStatus::new(config.clone(), pool_id, effects.now),
+            evidence_age: EvidenceAge::new(config.start_time),
             snapshot: SnapshotSync::new(config, settings.snapshot_threshold),
             backfill: Backfill::new(view, recovered),
         }
@@ -159,16 +165,39 @@ impl Synchronizer {
         }
     }
 
+    /// Returns whether a majority of stake has recently voted for the chain. The first call with new
+    /// evidence starts its monotonic age, so it must precede any suspension.
+    pub fn check_evidence(
+        &mut self,
+        effects: &Effects,
+        finality: &Finality,
+        clock: &Clock,
+    ) -> bool {
+        finality.get_evidence_time().is_some_and(|time| {
+            let age =
+                (self.evidence_age).measure_age(time, effects.now, clock.get_monotonic_time());
+            age + clock.get_outvoted_lag() < effects.limits.sync.evidence_lifetime
+        })
+    }
+
     /// `has_overdue_eb` tells whether an old certified EB awaits validation.
     pub fn update_status(
         &mut self,
         effects: &Effects,
         chain: &Chain,
         finality: &Finality,
+        clock: &Clock,
         has_overdue_eb: bool,
     ) {
-        self.status
-            .update_problem(effects, &self.peers, chain, finality, has_overdue_eb);
+        let has_evidence = self.check_evidence(effects, finality, clock);
+        self.status.update_problem(
+            effects,
+            &self.peers,
+            chain,
+            finality,
+            has_evidence,
+            has_overdue_eb,
+        );
     }
 
     pub fn handle_readiness_change(&self, effects: &mut Effects) {

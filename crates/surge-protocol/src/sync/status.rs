@@ -61,6 +61,7 @@ impl SyncStatus {
         peers: &BTreeMap<PeerId, Peer>,
         chain: &Chain,
         finality: &Finality,
+        has_evidence: bool,
         has_overdue_eb: bool,
     ) {
         let (now, tip) = (effects.now, chain.view().tip());
@@ -91,7 +92,6 @@ impl SyncStatus {
             None | Some(Problem::Lagging | Problem::NoMajorityEvidence)
         );
         let is_lagging = chain.is_execution_lagging(effects);
-        let has_evidence = finality.has_majority_evidence(effects);
         let is_behind = claims.is_majority_ahead
             || is_recovering && (is_lagging || has_overdue_eb)
             || !has_evidence && tip.height < finality.justified().height;

@@ -3,6 +3,7 @@
 mod adoption;
 mod announcements;
 mod catch_up;
+mod clock_steps;
 mod committee_change;
 mod confirmation;
 mod equivocation;
