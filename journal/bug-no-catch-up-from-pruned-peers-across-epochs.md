@@ -18,4 +18,8 @@ For a handover, a peer sends the finality proof of one block of each epoch, and 
 already knows has signed that state's hash, so this trusts the same signatures as a replay. But a store keeps the state of only its newest confirmed block, so no existing node could serve
 past epochs. It also needs a new record, a new message, an import without the skipped bodies, and a history gap that never closes. There was no time to build and test those.
 
+A second review, by a model, found that a handover alone would pass the test below, but would not help a real node. That test's peer serves every body, and a pruned store keeps those of two epochs.
+And one snapshot replaces at most 4,320 blocks, because all their bodies are held in memory and imported in one write, while a default epoch has 43,200. By the same reading, that limit alone stops a node
+after three hours, if every peer has pruned an endorser block of the outage's start. A fix therefore also needs an import in stages, and must either keep every body or verify fewer certificates.
+
 **Test.** `node_catches_up_from_pruned_peers_across_two_epoch_boundaries` is expected to fail.
