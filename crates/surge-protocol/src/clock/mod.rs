@@ -333,6 +333,12 @@ impl Clock {
         self.monotonic_time
     }
 
+    /// Returns the latest time that the clock of any peer has reached.
+    pub fn find_latest_peer_time(&self) -> Option<Timestamp> {
+        let ranges = self.peers.values().flat_map(|clock| &clock.offset_range_us);
+        ranges.map(|range| self.apply_offset(*range.start())).max()
+    }
+
     /// Returns how far the protocol's time is behind the clocks of peers that outvote it.
     pub fn get_outvoted_lag(&self) -> Duration {
         match self.is_outvoted {

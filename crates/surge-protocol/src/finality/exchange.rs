@@ -60,6 +60,15 @@ impl Finality {
         }))
     }
 
+    /// Returns the start of the newest round for which any peer claims a certificate.
+    pub fn find_newest_claimed_time(&self) -> Option<Timestamp> {
+        let certificates = self.peers.values().flat_map(Peer::iter_status);
+        let round = certificates
+            .map(|certificate| certificate.link.target.round)
+            .max()?;
+        Some(self.config.get_round_start(round))
+    }
+
     /// Adds a mesh peer and sends it the newest certificates.
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId) {
         self.peers.insert(peer, Peer::default());

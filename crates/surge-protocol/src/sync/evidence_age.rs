@@ -7,7 +7,7 @@ use surge_consensus::Timestamp;
 /// The protocol's time runs slowly after a step back, so the age also grows with monotonic time.
 #[derive(Debug)]
 pub(super) struct EvidenceAge {
-    genesis_time: Timestamp,
+    pub genesis_time: Timestamp,
     /// The start of the evidence's round.
     evidence_time: Option<Timestamp>,
     /// Its age at the first measurement, and the monotonic time of that.

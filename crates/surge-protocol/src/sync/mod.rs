@@ -176,7 +176,13 @@ impl Synchronizer {
         finality.get_evidence_time().is_some_and(|time| {
             let age =
                 (self.evidence_age).measure_age(time, effects.now, clock.get_monotonic_time());
-            age + clock.get_outvoted_lag() < effects.limits.sync.evidence_lifetime
+            let lifetime = effects.limits.sync.evidence_lifetime;
+            // No pool has signed the genesis, and its stake may not cover any peer. It is recent only
+            // by the local clock, so the claim of one peer refutes it.
+            let is_refuted = time == self.evidence_age.genesis_time
+                && (clock.find_latest_peer_time()).max(finality.find_newest_claimed_time())
+                    >= Some(time + lifetime);
+            age + clock.get_outvoted_lag() < lifetime && !is_refuted
         })
     }
 

@@ -1,9 +1,9 @@
-//! What a node may report after its wall clock has stepped back.
+//! What a node may report after its wall clock has stepped back, or has started late.
 
 use std::time::Duration;
 
 use surge_consensus::ChainRule;
-use surge_protocol::{Event, Problem, clock::ClockMessage};
+use surge_protocol::{ChainPoint, Event, Message, Problem, clock::ClockMessage};
 
 use crate::{
     confirmation::create_proof,
@@ -66,4 +66,37 @@ fn suspension_is_detected_while_the_time_runs_slowly() {
     harness.now += Duration::from_secs(30);
     harness.run_for_ms(25);
     assert!(!harness.readiness.may_report_chain());
+}
+
+/// The peer has no stake in the genesis, so it cannot outvote the node's clock.
+#[test]
+fn genesis_is_no_evidence_once_any_peer_reports_a_later_time_or_round() {
+    for has_certificate in [false, true] {
+        let mut harness = Harness::new(ChainRule::Pipelined);
+        let (genesis, true_time) = (
+            harness.get_tip(),
+            harness.network.config.get_round_start(100),
+        );
+        harness.now = true_time - Duration::from_secs(86_400);
+        harness.restart_node(false, ChainPoint::from(&*genesis));
+        harness.run_for_ms(60_000);
+        assert_eq!(harness.readiness.check_absence(), Ok(()));
+
+        let mut proof = create_proof(&harness.network, &genesis, 99, 2);
+        (
+            proof.link.source.snapshot_index,
+            proof.link.target.snapshot_index,
+        ) = (2, 2);
+        let message: Message = match has_certificate {
+            true => create_status(Some(proof)).into(),
+            false => ClockMessage::Report(true_time).into(),
+        };
+        let peer = harness.connect_stakeless_peer(9);
+        harness.handle_event(Event::Message { peer, message });
+        harness.run_for_ms(100);
+        assert_eq!(
+            harness.readiness.check_absence(),
+            Err(Problem::NoMajorityEvidence)
+        );
+    }
 }

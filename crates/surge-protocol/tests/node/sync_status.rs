@@ -90,7 +90,7 @@ impl Harness {
     }
 
     /// Connects an inbound peer without stake.
-    fn connect_stakeless_peer(&mut self, index: u8) -> PeerId {
+    pub fn connect_stakeless_peer(&mut self, index: u8) -> PeerId {
         let peer = PeerId(index.into());
         let info = PeerInfo {
             identity: ed25519::SecretKey::from_seed(&[index; 32]).public_key(),

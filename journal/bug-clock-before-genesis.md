@@ -1,0 +1,13 @@
+# A new node whose clock preceded the genesis was synced at height 0
+
+**Found by** the history tester, a model, on node processes.
+
+**Symptom.** A new relay started with its clock a day behind, on a younger chain in its third epoch. It reported `synced`, answered 404 for confirmed payments, and listed spent outputs.
+
+**Cause.** The genesis stands in for the votes of round 0, so that a new network is ready at once. Only the local clock said that this round had not passed.
+
+**Fix.** The genesis is no evidence while any peer's clock, or any certificate that a peer claims, is past its lifetime. Weighing those peers by stake would not suffice: a new node knows only the stake of the genesis.
+
+**Cost.** Any peer can keep a node from being ready until the first votes of a new chain.
+
+**Test.** `genesis_is_no_evidence_once_any_peer_reports_a_later_time_or_round` in `surge-protocol` failed before.
