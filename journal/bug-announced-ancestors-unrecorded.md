@@ -12,4 +12,12 @@
 
 **Tests.** `announced_ancestors_are_stored_although_the_work_budget_is_empty` fails without the fix. `announced_ancestors_are_stored_although_they_exceed_a_full_work_budget` covers the continuation.
 
-**What remains.** An ancestor whose bundle is not in memory is still skipped (`an_announced_parent_is_stored_although_its_bundle_is_only_on_disk`, an expected failure). A running node reads that bundle back when the EB is lost, but a restarted one does not. No fix was tried.
+## Bundles that are only on disk
+
+An ancestor whose bundle the pool lacked was still skipped, as after a restart or with a full pool.
+
+**Fix.** The traversal in `announced.rs` requests that bundle, and the submission waits for the read. Up to 256 bundles stay cached for 2 s. They do not enter the pool, which may be full, and would offer their committed transactions again.
+
+**Cost.** If the store lacks the bundle too, or cannot read it, the child gets 425 until the bundle arrives or the EB is committed.
+
+**Tests.** `an_announced_parent_is_stored_although_its_bundle_is_only_on_disk` was an expected failure. `an_announced_transaction_is_reported_before_its_child_once_its_bytes_arrive` relied on the bug to admit its child, and now reads that child from a record.

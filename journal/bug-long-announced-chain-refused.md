@@ -1,6 +1,4 @@
-# A second node refuses the child of a long announced chain
-
-**Open.** There was no time for an attempt.
+# A second node refused the child of a long announced chain
 
 **Found by** a tester of the mempool's fixes, a model, on node processes.
 
@@ -12,6 +10,10 @@ its way to the root, and tracks none before it arrives. If that path exceeds a f
 
 **Why that rule stays.** Without it, the child got 200 while ancestors had no record, so a restart could lose it.
 
-**Sketch of a fix.** Keep the traversal's stack between attempts.
+**Fix.** The node keeps the stack of one interrupted traversal, and continues it at each tick, even after the refusal
+of its submission. Each ancestor is looked up again before it is tracked, because its EB may be lost meanwhile.
 
-**Test.** `announced_ancestors_are_stored_although_finding_their_root_exceeds_the_work_budget` is an expected failure.
+**Cost.** Other costly submissions wait behind that traversal. A child whose ancestors need over 2 s of the work budget
+still gets 425, but the traversal goes on for its retry.
+
+**Test.** `announced_ancestors_are_stored_although_finding_their_root_exceeds_the_work_budget` was an expected failure.

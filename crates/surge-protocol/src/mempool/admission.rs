@@ -23,11 +23,11 @@ pub(super) const OVERLOADED: SubmitError = SubmitError::Overloaded {
     retry_after: Duration::from_secs(5),
 };
 
-/// The refusal for lack of the work budget, which refills within a second.
+/// The refusal for lack of the work budget, which refills within a second, or of a bundle that is being read.
 pub(super) const WORK_EXHAUSTED: SubmitError = SubmitError::Overloaded {
     retry_after: WORK_RETRY_DELAY,
 };
-const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(super) const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Mempool {
     /// Answers a client with [`Output::SubmitResult`]: `Ok` only once the transaction is durable.
@@ -95,6 +95,7 @@ impl Mempool {
             }) if effects.now < submission.arrival.deadline && !self.postponed.is_full() => {
                 // The attempt was counted as a refusal.
                 self.counters.refused -= 1;
+                self.announced.load_bundles(effects);
                 return false;
             }
             Err(error) => self.refuse_submission(effects, id, transaction, error),

@@ -5,25 +5,21 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use surge_consensus::BundleHash;
-use surge_ledger::{TransactionId, VerifiedTransaction, Work, restore_transaction};
+use surge_consensus::{BundleHash, Timestamp};
+use surge_ledger::{TransactionId, VerifiedTransaction, restore_transaction};
 
 use super::{
     JobOutput, MAX_BATCH_COUNT, Mempool, MempoolJobResult,
-    admission::{OVERLOADED, WORK_EXHAUSTED},
+    admission::{OVERLOADED, WORK_RETRY_DELAY},
     answers::MAX_UNANSWERED_SUBMISSIONS,
     batches::{AppliedBatch, BatchId},
     local::{Stage, Verification},
-    pending::WorkExhausted,
-    validation::{Purpose, TraversalBudget},
+    validation::Purpose,
 };
 use crate::{Effects, Job, JobPriority, SubmissionId, SubmitError, cost, store::restore_bundle};
 
 /// Most bundled copies of one id that are tried instead of an invalid one.
 const MAX_COPY_COUNT: usize = 8;
-
-/// Work of finding and decoding an applied copy, per byte.
-const COPY_BYTE_WORK: Work = 10;
 
 /// The submissions that wait for the bytes that an EB applied.
 #[derive(Debug, Default)]
@@ -31,6 +27,8 @@ pub(super) struct CopyRequests {
     /// Each has the bundle to read, and the index in it.
     queue: VecDeque<(SubmissionId, TransactionId, (BundleHash, usize))>,
     is_running: bool,
+    /// Those whose copy was read, and that wait until a deadline for its ancestors to be stored.
+    loaded: VecDeque<(SubmissionId, Option<Arc<VerifiedTransaction>>, Timestamp)>,
 }
 
 impl AppliedBatch<'_> {
@@ -73,7 +71,9 @@ impl Mempool {
             }
             BatchId::EndorserBlock(_) => {
                 let (hash, index) = batch.locate_in_bundles(id)?;
-                self.pool.get_bundle(hash)?.transactions.get(index)?.clone()
+                let bundle =
+                    (self.pool.get_bundle(hash)).or_else(|| self.announced.get_bundle(hash))?;
+                bundle.transactions.get(index)?.clone()
             }
         };
         (copy.id() == *id).then_some(copy)
@@ -91,7 +91,7 @@ impl Mempool {
         Ok(())
     }
 
-    fn track_selected(
+    pub(super) fn track_selected(
         &mut self,
         effects: &Effects,
         transaction: Arc<VerifiedTransaction>,
@@ -102,55 +102,6 @@ impl Mempool {
         self.local.set_bundle_time(&id, effects.now);
     }
 
-    /// Tracks the ancestors of `transaction` that an uncommitted EB or an unconfirmed body has, as far
-    /// as their bytes are in memory. A restart may lose that batch.
-    /// Fails if the work budget ends first. Those that it has tracked cost a later call nothing.
-    pub(super) fn track_announced_ancestors(
-        &mut self,
-        effects: &Effects,
-        transaction: Arc<VerifiedTransaction>,
-    ) -> Result<(), SubmitError> {
-        let (now, purpose) = (effects.now, Purpose::Admission);
-        let max_work = self.validator.get_search_limit(now, purpose);
-        let mut budget = TraversalBudget(max_work);
-        let result = self.track_parents_first(effects, transaction, &mut budget);
-        self.validator
-            .charge_work(now, purpose, max_work - budget.0);
-        result.map_err(|WorkExhausted| WORK_EXHAUSTED)
-    }
-
-    /// The traversal ends at tracked transactions, so each is tracked only after its own ancestors.
-    fn track_parents_first(
-        &mut self,
-        effects: &Effects,
-        transaction: Arc<VerifiedTransaction>,
-        budget: &mut TraversalBudget,
-    ) -> Result<(), WorkExhausted> {
-        let list_parent_ids = |child: &VerifiedTransaction| {
-            Vec::from_iter(child.iter_dependencies().map(|input| input.transaction_id))
-        };
-        let views = self.views.clone();
-        let mut stack = vec![(list_parent_ids(&transaction), None)];
-        while let Some((parent_ids, _)) = stack.last_mut() {
-            if let Some(id) = parent_ids.pop() {
-                if self.local.get_entry(&id).is_none()
-                    && let Some(batch) = views.find_uncommitted_or_body(&id)
-                    && !self.stored.is_included(batch, &id)
-                    && let Some(parent) = self.find_applied_copy(batch, &id)
-                {
-                    let ids = list_parent_ids(&parent);
-                    budget.charge_work(COPY_BYTE_WORK * parent.size() as Work)?;
-                    budget.charge_lookups(ids.len())?;
-                    stack.push((ids, Some((parent, batch.id))));
-                }
-            } else if let Some((_, Some((ancestor, batch)))) = stack.pop() {
-                budget.charge_work(ancestor.get_application_work())?;
-                self.track_selected(effects, ancestor, batch);
-            }
-        }
-        Ok(())
-    }
-
     /// Starts to read the copy of transaction `id` that an EB applied, and then answers `submission`.
     /// Returns false if no EB has it, or if too many submissions wait.
     pub(super) fn load_applied_copy(
@@ -159,8 +110,10 @@ impl Mempool {
         submission: SubmissionId,
         id: TransactionId,
     ) -> bool {
-        let batch = (self.views.find_applied_batch(&id))
-            .filter(|_| self.copy_requests.queue.len() < MAX_UNANSWERED_SUBMISSIONS);
+        let batch = (self.views.find_applied_batch(&id)).filter(|_| {
+            self.copy_requests.queue.len() + self.copy_requests.loaded.len()
+                < MAX_UNANSWERED_SUBMISSIONS
+        });
         let Some(position) = batch.and_then(|batch| batch.locate_in_bundles(&id)) else {
             return false;
         };
@@ -208,16 +161,36 @@ impl Mempool {
         effects: &mut Effects,
         copies: Vec<(SubmissionId, Option<Arc<VerifiedTransaction>>)>,
     ) {
-        let answers = Vec::from_iter(copies.into_iter().map(|(submission, copy)| {
+        let deadline = effects.now + WORK_RETRY_DELAY;
+        let copies = copies
+            .into_iter()
+            .map(|(submission, copy)| (submission, copy, deadline));
+        self.copy_requests.loaded.extend(copies);
+        self.resume_applied_copies(effects);
+        self.announced.load_bundles(effects);
+        self.copy_requests.is_running = false;
+        self.start_copy_job(effects);
+    }
+
+    /// Answers the submissions whose copies were read, up to the first that must wait for its ancestors.
+    pub(super) fn resume_applied_copies(&mut self, effects: &mut Effects) {
+        let mut answers = Vec::new();
+        while answers.len() < MAX_BATCH_COUNT
+            && let Some((submission, copy, deadline)) = self.copy_requests.loaded.front().cloned()
+        {
             let applied = copy.and_then(|copy| Some((self.views.find_batch(&copy.id())?, copy)));
             let result = applied.map(|(batch, copy)| self.track_applied_copy(effects, copy, batch));
-            (submission, result.unwrap_or(Err(OVERLOADED)))
-        }));
+            match result.unwrap_or(Err(OVERLOADED)) {
+                Err(SubmitError::Overloaded {
+                    retry_after: WORK_RETRY_DELAY,
+                }) if effects.now < deadline => break,
+                result => answers.push((submission, result)),
+            }
+            self.copy_requests.loaded.pop_front();
+        }
         for (submission, result) in answers {
             self.answer_submission(effects, submission, result);
         }
-        self.copy_requests.is_running = false;
-        self.start_copy_job(effects);
     }
 
     /// Makes `copy`, whose scripts have passed, the tracked encoding of its id, if it is valid.

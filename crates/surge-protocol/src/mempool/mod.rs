@@ -17,6 +17,7 @@
 
 mod admission;
 mod ancestry;
+mod announced;
 mod answers;
 mod batches;
 mod bundler;
@@ -129,6 +130,8 @@ enum JobOutput {
     Answers(Vec<Answer>),
     /// The bytes that an EB applied were read for submissions with their ids.
     AppliedCopies(Vec<(SubmissionId, Option<Arc<VerifiedTransaction>>)>),
+    /// The bundles with the announced ancestors of submissions were read.
+    AnnouncedBundles(announced::LoadedBundles),
     Forwarded(Vec<VerifiedBatch>),
     /// The bundles of a lost EB were read back.
     Bundles(Vec<Result<Arc<VerifiedBundle>, BundleHash>>),
@@ -168,6 +171,7 @@ pub struct Mempool {
     stored: StoredAdmissions,
     expiries: UndecidedExpiries,
     answers: AnswerQueue,
+    announced: announced::AnnouncedAncestors,
     copy_requests: copies::CopyRequests,
     publication: Option<status::Publication>,
     validator: validation::Validator,
@@ -202,6 +206,7 @@ impl Mempool {
             stored: StoredAdmissions::default(),
             expiries: UndecidedExpiries::default(),
             answers: AnswerQueue::default(),
+            announced: Default::default(),
             copy_requests: Default::default(),
             publication: None,
             validator: Default::default(),
@@ -276,6 +281,7 @@ impl Mempool {
                 self.answers.start_next_lookup(effects);
             }
             JobOutput::AppliedCopies(copies) => self.finish_applied_copies(effects, copies),
+            JobOutput::AnnouncedBundles(bundles) => self.finish_bundle_load(effects, bundles),
             JobOutput::Forwarded(batches) => {
                 for batch in batches {
                     self.admit_forwarded(effects, batch);
@@ -330,7 +336,7 @@ impl Mempool {
             self.reload_expiries(effects);
             self.release_transactions(effects);
         }
-        self.resume_submissions(effects);
+        self.resume_announced_ancestors(effects);
         self.handle_script_deadlines(effects);
         self.claims
             .flush_claims(effects, &self.local, self.flow.lane.get_retry_timeout());

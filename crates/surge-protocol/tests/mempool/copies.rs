@@ -39,7 +39,7 @@ fn assert_pending_bytes(node: &TestNode, expected: &Transaction) {
 }
 
 /// Restarts `node` with `copy` in its store, as an older release could have written it.
-fn restart_with_record(node: &mut TestNode, copy: &Transaction) {
+pub fn restart_with_record(node: &mut TestNode, copy: &Transaction) {
     (node.store).write_records(vec![create_admission(copy, AdmissionStatus::Pending)]);
     node.restart_mempool();
     node.set_problems([]);

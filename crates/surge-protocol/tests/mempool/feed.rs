@@ -237,8 +237,9 @@ fn an_announced_transaction_is_reported_before_its_child_once_its_bytes_arrive()
     let parent = network.create_payment(0);
     let child = network.create_child(&parent);
     let data = network.create_endorser_block(0, std::slice::from_ref(&parent));
+    crate::copies::restart_with_record(&mut node, &child);
     node.announce_endorser_block(&data);
-    node.submit_transaction(&child).unwrap();
+    assert_eq!(node.list_pending(), [child.id()]);
     let mut subscriber = Subscriber::new(&node);
     assert_eq!(subscriber.read_events(&mut node), []);
     assert!(!subscriber.feed.is_complete());

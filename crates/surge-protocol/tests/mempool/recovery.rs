@@ -308,9 +308,73 @@ fn announced_ancestors_are_stored_although_they_exceed_a_full_work_budget() {
 }
 
 #[test]
-#[should_panic(expected = "Overloaded")]
 fn announced_ancestors_are_stored_although_finding_their_root_exceeds_the_work_budget() {
     let mut node = TestNode::new(&create_network());
     let chain = announce_chain(&mut node, 1_000, 150);
     assert_chain_is_stored(&mut node, Vec::new(), &chain);
+}
+
+#[test]
+fn an_announced_parent_is_stored_although_its_bundle_is_only_on_disk() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    let data = network.create_endorser_block(0, std::slice::from_ref(&parent));
+    let object = surge_protocol::Object::Bundle(data.bundles[0].bundle.clone());
+    node.store.objects.insert(object.key(), object);
+    node.announce_endorser_block(&data);
+    node.submit_transaction(&network.create_child(&parent))
+        .unwrap();
+    assert!(
+        node.has_admission(&parent),
+        "the child was admitted without its parent"
+    );
+}
+
+/// Does what [`announce_chain`] does, but leaves the bundles only on disk.
+fn announce_stored_chain(node: &mut TestNode, length: usize) -> Vec<Transaction> {
+    let chain = announce_chain(node, length, 0);
+    node.restart_mempool();
+    node.set_problems([]);
+    node.publish_views();
+    chain
+}
+
+#[test]
+fn announced_ancestors_are_read_from_many_stored_bundles() {
+    for is_resubmission in [false, true] {
+        let mut node = TestNode::new(&create_network());
+        let mut chain = announce_stored_chain(&mut node, 500);
+        chain.pop_if(|_| is_resubmission);
+        assert_chain_is_stored(&mut node, Vec::new(), &chain);
+    }
+}
+
+#[test]
+fn a_child_is_refused_while_the_bundle_of_its_announced_parent_is_unreadable() {
+    let mut node = TestNode::new(&create_network());
+    let chain = announce_stored_chain(&mut node, 1);
+    node.store.fail_read_after(0);
+    let result = node.submit_transaction(&chain[1]);
+    assert!(
+        matches!(result, Err(SubmitError::Overloaded { .. })),
+        "{result:?}"
+    );
+    node.advance_seconds(2);
+    assert_chain_is_stored(&mut node, Vec::new(), &chain);
+}
+
+#[test]
+fn an_interrupted_traversal_tracks_nothing_of_a_lost_endorser_block() {
+    let mut node = TestNode::new(&create_network());
+    let chain = announce_chain(&mut node, 500, 150);
+    let (id, client) = (
+        surge_protocol::SubmissionId(0),
+        surge_protocol::ClientKey(0),
+    );
+    (node.mempool).submit(&mut node.effects, id, client, chain[500].clone());
+    node.roll_back_chain();
+    node.advance_seconds(2);
+    assert!(matches!(node.answers[..], [Err(_)]), "{:?}", node.answers);
+    assert!(node.store.admissions.is_empty());
 }

@@ -19,20 +19,3 @@ fn an_expiry_becomes_final_although_a_crash_interrupts_the_rollback_of_a_committ
         node.commit_branch();
     });
 }
-
-#[test]
-#[should_panic(expected = "the child was admitted without its parent")]
-fn an_announced_parent_is_stored_although_its_bundle_is_only_on_disk() {
-    let network = crate::node::create_network();
-    let mut node = crate::node::TestNode::new(&network);
-    let parent = network.create_payment(0);
-    let data = network.create_endorser_block(0, std::slice::from_ref(&parent));
-    let object = surge_protocol::Object::Bundle(data.bundles[0].bundle.clone());
-    node.store.objects.insert(object.key(), object);
-    node.announce_endorser_block(&data);
-    let result = node.submit_transaction(&network.create_child(&parent));
-    assert!(
-        result.is_err() || node.has_admission(&parent),
-        "the child was admitted without its parent"
-    );
-}
