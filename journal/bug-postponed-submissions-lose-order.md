@@ -11,5 +11,3 @@
 **Cost.** The time in the script queue counts toward the 2 s that a submission may wait for the budget.
 
 **Tests.** `a_batch_keeps_its_order_between_the_script_queue_and_the_work_budget` and `a_spender_waits_for_the_earlier_readers_of_its_input` fail without the fix.
-
-**What remains.** A producer can still select the spender before an admitted reader, which then expires. A spender does not wait for a reader in the script queue.

@@ -14,7 +14,6 @@ use super::{
     pending::{Conflict, TrackedTransactions, Verdict},
     postponement::Submission,
     replacement::Resolution,
-    scripts::Submitter,
     validation::{Ancestors, Purpose},
 };
 use crate::{ClientKey, Effects, Output, SubmissionId, SubmitError};
@@ -61,8 +60,7 @@ impl Mempool {
         effects: &mut Effects,
         submission: &Submission,
     ) -> bool {
-        let submitter = Submitter::Client(submission.client, submission.id, submission.arrival);
-        self.defer_admission(effects, submitter, &submission.transaction)
+        self.defer_admission(effects, submission.to_submitter(), &submission.transaction)
     }
 
     /// Continues [`Self::submit`] once no script needs to run.
@@ -89,7 +87,10 @@ impl Mempool {
     ) -> bool {
         let (id, transaction) = (submission.id, &submission.transaction);
         match self.admit_transaction(effects, transaction.clone()) {
-            Ok(()) => self.answer_submission(effects, id, Ok(())),
+            Ok(()) => {
+                self.local.set_client(&transaction.id(), submission.client);
+                self.answer_submission(effects, id, Ok(()))
+            }
             Err(SubmitError::Overloaded {
                 retry_after: WORK_RETRY_DELAY,
             }) if effects.now < submission.arrival.deadline && !self.postponed.is_full() => {

@@ -331,7 +331,8 @@ impl Mempool {
         let mut refused_ids = Vec::new();
         for transaction in transactions {
             let id = transaction.id();
-            if can_admit && self.defer_admission(effects, Submitter::Peer(peer), &transaction) {
+            let submitter = Submitter::Peer(peer, self.postponed.record_arrival(effects.now));
+            if can_admit && self.defer_admission(effects, submitter, &transaction) {
                 continue;
             }
             if !can_admit || self.admit_transaction(effects, transaction).is_err() {

@@ -21,7 +21,7 @@ use super::{
         ListedTransactions, ReaderIndex, Tracked, TrackedChange, TrackedTransactions, Visibility,
     },
 };
-use crate::{Effects, PeerId};
+use crate::{ClientKey, Effects, PeerId};
 
 /// The state of a tracked transaction. The first five are *active*: the transaction is valid on the
 /// live branch plus the other active transactions, and no two of them spend the same input.
@@ -111,7 +111,11 @@ pub(super) struct Entry {
     pub verification: Verification,
     /// `false` for another node's transaction that has not been valid here. It has no status.
     pub is_recorded: bool,
-    sequence: u64,
+    pub sequence: u64,
+    /// The first client that submitted it since the node's start.
+    pub client: Option<ClientKey>,
+    /// Whether producers may select it after a later transaction with the same fee level.
+    pub may_be_overtaken: bool,
     deadline: Option<Timestamp>,
     /// When its claim was first denied.
     pub denial_time: Option<Timestamp>,
@@ -491,6 +495,8 @@ impl LocalTransactions {
             stage,
             verification: Verification::Unverified,
             is_recorded: true,
+            client: None,
+            may_be_overtaken: false,
             sequence,
             deadline: deadline.into(),
             denial_time: None,
@@ -582,6 +588,18 @@ impl LocalTransactions {
     pub fn set_bundle_time(&mut self, id: &TransactionId, time: Timestamp) {
         if let Some(entry) = self.entries.get_mut(id) {
             entry.bundle_time = Some(time);
+        }
+    }
+
+    pub fn set_client(&mut self, id: &TransactionId, client: ClientKey) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.client.get_or_insert(client);
+        }
+    }
+
+    pub fn mark_overtakable(&mut self, id: &TransactionId) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.may_be_overtaken = true;
         }
     }
 

@@ -1,14 +1,13 @@
 //! Lets a costly submission wait for the work budget, so that a burst is no overload.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use surge_consensus::Timestamp;
-use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
+use surge_ledger::VerifiedTransaction;
 
-use super::{MAX_BATCH_COUNT, Mempool, validation::Purpose};
+use super::{
+    MAX_BATCH_COUNT, Mempool, arrival_order::OrderIndex, scripts::Submitter, validation::Purpose,
+};
 use crate::{ClientKey, Effects, SubmissionId, jobs::MAX_BACKLOG};
 
 /// Total size of the submissions that wait.
@@ -17,7 +16,7 @@ const MAX_POSTPONED_BYTES: usize = 8_000_000;
 /// A submission keeps it while it moves between this queue and that of the scripts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Arrival {
-    sequence: u64,
+    pub sequence: u64,
     /// The end of its wait for the work budget.
     pub deadline: Timestamp,
 }
@@ -31,28 +30,19 @@ pub(super) struct Submission {
 }
 
 impl Submission {
-    fn iter_keys(&self) -> impl Iterator<Item = (ClientKey, OrderKey, u64)> {
-        let inputs = self.transaction.inputs().iter().copied();
-        let reads = self.transaction.reference_inputs().iter().copied();
-        (inputs.map(OrderKey::Input))
-            .chain(reads.map(OrderKey::Read))
-            .chain([OrderKey::Parent(self.transaction.id())])
-            .map(|key| (self.client, key, self.arrival.sequence))
+    pub fn to_submitter(&self) -> Submitter {
+        Submitter::Client(self.client, self.id, self.arrival)
     }
-}
 
-/// What makes a later submission depend on a waiting one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum OrderKey {
-    Parent(TransactionId),
-    Input(OutputReference),
-    Read(OutputReference),
+    fn get_position(&self) -> (ClientKey, u64) {
+        (self.client, self.arrival.sequence)
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct PostponedSubmissions {
     queue: BTreeMap<Arrival, Submission>,
-    keys: BTreeSet<(ClientKey, OrderKey, u64)>,
+    order: OrderIndex<ClientKey>,
     total_bytes: usize,
     last_sequence: u64,
 }
@@ -73,23 +63,11 @@ impl PostponedSubmissions {
     /// Returns whether an earlier submission of the same client waits that is a parent or a rival of
     /// `submission`, or reads what it spends.
     pub fn has_predecessor(&self, submission: &Submission) -> bool {
-        let (client, transaction) = (submission.client, &submission.transaction);
-        (transaction.iter_dependencies())
-            .flat_map(|input| {
-                [
-                    OrderKey::Input(*input),
-                    OrderKey::Parent(input.transaction_id),
-                ]
-            })
-            .chain(transaction.inputs().iter().copied().map(OrderKey::Read))
-            .any(|key| {
-                let range = (client, key, 0)..(client, key, submission.arrival.sequence);
-                self.keys.range(range).next().is_some()
-            })
+        (self.order).has_predecessor(submission.get_position(), &submission.transaction)
     }
 
     pub fn push_submission(&mut self, submission: Submission) {
-        self.keys.extend(submission.iter_keys());
+        (self.order).insert_transaction(submission.get_position(), &submission.transaction);
         self.total_bytes += submission.transaction.size();
         self.queue.insert(submission.arrival, submission);
     }
@@ -100,9 +78,7 @@ impl PostponedSubmissions {
             .first_entry()
             .filter(|entry| is_due(entry.key()))?;
         let submission = entry.remove();
-        for key in submission.iter_keys() {
-            self.keys.remove(&key);
-        }
+        (self.order).remove_transaction(submission.get_position(), &submission.transaction);
         self.total_bytes -= submission.transaction.size();
         Some(submission)
     }

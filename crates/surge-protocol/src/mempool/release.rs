@@ -5,9 +5,12 @@ use std::{sync::Arc, time::Duration};
 use surge_ledger::{TransactionId, VerifiedTransaction};
 
 use super::{
-    Mempool,
+    MAINTENANCE_INTERVAL, Mempool,
     bundler::{BundleClass, StagedTransaction},
+    get_next_multiple,
     local::{QueueOrder, Stage},
+    readers::READER_SEARCH_WORK,
+    validation::TraversalBudget,
 };
 use crate::Effects;
 
@@ -20,10 +23,18 @@ impl Mempool {
             && self
                 .forwarder
                 .select_targets(effects.now, &self.views, has_stake);
+        let mut reader_budget = TraversalBudget(READER_SEARCH_WORK);
         for order in [QueueOrder::Fee, QueueOrder::Age] {
             let mut path = Vec::new();
             while let Some((entry, rank)) = self.local.peek_queue(order, &mut path) {
                 let transaction = entry.transaction.clone();
+                let id = transaction.id();
+                if self.awaits_reader(effects.now, entry, &mut reader_budget) {
+                    let retry_time = get_next_multiple(effects.now, MAINTENANCE_INTERVAL);
+                    self.local.mark_overtakable(&id);
+                    self.local.set_stage(&id, Stage::Held, retry_time);
+                    continue;
+                }
                 let size = transaction.size() as u64;
                 let has_priority = self.flow.has_priority(rank.level);
                 // If producers skipped its bundle, peers may be ignoring this node as an origin. Only
@@ -34,6 +45,9 @@ impl Mempool {
                 };
                 if !is_bundled_here && !can_forward || !self.flow.try_release(order, size, rank) {
                     break;
+                }
+                if self.may_be_overtaken(entry) {
+                    self.local.mark_overtakable(&id);
                 }
                 self.traffic.record_release(effects.now, size);
                 if is_bundled_here {

@@ -15,13 +15,13 @@ use foldhash::HashMap;
 use surge_consensus::{BundleHash, Timestamp};
 use surge_crypto::ed25519;
 use surge_ledger::{
-    LedgerBatch, OutputReference, PlutusError, TransactionError, TransactionId,
-    VerifiedTransaction, Work,
+    LedgerBatch, PlutusError, TransactionError, TransactionId, VerifiedTransaction, Work,
 };
 
 use super::{
     JobOutput, Mempool, MempoolJobResult, MempoolMessage, SERVICE_INTERVAL,
     admission::OVERLOADED,
+    arrival_order::OrderIndex,
     fees::WORK_PER_BYTE,
     lane::MAX_WAIT,
     local::Verification,
@@ -53,15 +53,13 @@ enum Source {
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Submitter {
     Client(ClientKey, SubmissionId, Arrival),
-    Peer(PeerId),
+    Peer(PeerId, Arrival),
 }
 
 impl Submitter {
-    fn get_arrival(self) -> Option<Arrival> {
-        match self {
-            Self::Client(.., arrival) => Some(arrival),
-            Self::Peer(_) => None,
-        }
+    fn get_position(self) -> (Source, u64) {
+        let (Self::Client(.., arrival) | Self::Peer(_, arrival)) = self;
+        (self.into(), arrival.sequence)
     }
 }
 
@@ -69,7 +67,7 @@ impl From<Submitter> for Source {
     fn from(submitter: Submitter) -> Self {
         match submitter {
             Submitter::Client(client, ..) => Self::Client(client),
-            Submitter::Peer(peer) => Self::Peer(peer),
+            Submitter::Peer(peer, _) => Self::Peer(peer),
         }
     }
 }
@@ -121,10 +119,9 @@ pub(super) struct ScriptChecks {
     queues: [WorkQueue<Source, Request>; 2],
     /// The transactions of the queued and running admissions.
     unadmitted: HashMap<(Source, TransactionId), Arc<VerifiedTransaction>>,
-    /// The newest of them that spends each input.
-    unadmitted_spenders: HashMap<(Source, OutputReference), (TransactionId, Option<Arrival>)>,
-    /// Those of clients that have no answer yet, each with the time of its refusal.
-    unanswered: BTreeMap<(SubmissionId, TransactionId), (Timestamp, Arc<VerifiedTransaction>)>,
+    order: OrderIndex<Source>,
+    /// Those of clients that have no answer yet, each with the end of its wait.
+    unanswered: BTreeMap<(SubmissionId, TransactionId), (Timestamp, Submission)>,
     /// The newest job for admissions, and from when it overtakes bundles.
     admission_job: Option<(JobId, Timestamp)>,
     retries: BTreeSet<(Timestamp, BundledRequest)>,
@@ -149,7 +146,7 @@ pub(super) struct CheckResults {
 struct Check {
     request: Request,
     transaction: Arc<VerifiedTransaction>,
-    /// `None` if the transaction only waits for the admission of a parent or a rival.
+    /// `None` if the transaction only waits for the admission of a predecessor.
     batch: Option<LedgerBatch>,
     pending_parents: HashMap<TransactionId, Arc<VerifiedTransaction>>,
 }
@@ -189,43 +186,49 @@ impl ScriptChecks {
         transaction.has_plutus_scripts() && !self.passed.contains(&get_check_key(transaction))
     }
 
-    /// Returns whether a parent or an earlier rival of `transaction` from the same source awaits its admission.
+    /// Returns whether `transaction` cannot be judged before its scripts have run, or before the
+    /// admission of a parent or an earlier rival from the same source.
+    fn is_blocked(&self, submitter: Submitter, transaction: &VerifiedTransaction) -> bool {
+        self.is_unchecked(transaction)
+            || (transaction.iter_dependencies()).any(|input| {
+                self.unadmitted
+                    .contains_key(&(submitter.into(), input.transaction_id))
+            })
+            || self
+                .order
+                .has_parent_or_rival(submitter.get_position(), transaction)
+    }
+
+    /// Returns whether an earlier parent, rival or reader from the same source awaits its admission.
     fn has_unadmitted_predecessor(
         &self,
         submitter: Submitter,
         transaction: &VerifiedTransaction,
     ) -> bool {
-        let source = submitter.into();
-        transaction.iter_dependencies().any(|input| {
-            self.unadmitted
-                .contains_key(&(source, input.transaction_id))
-                || (self.unadmitted_spenders.get(&(source, *input)))
-                    .is_some_and(|(_, arrival)| *arrival <= submitter.get_arrival())
-        })
+        self.order
+            .has_predecessor(submitter.get_position(), transaction)
     }
 
-    /// Returns whether the client of a queued or running admission has been refused at its timeout.
+    /// Returns whether the client of a queued or running admission has left the queue at its timeout.
     fn is_answered(&self, submitter: Submitter, transaction_id: TransactionId) -> bool {
         match submitter {
             Submitter::Client(_, id, _) => !self.unanswered.contains_key(&(id, transaction_id)),
-            Submitter::Peer(_) => false,
+            Submitter::Peer(..) => false,
         }
     }
 
     fn insert_unadmitted(&mut self, submitter: Submitter, transaction: &Arc<VerifiedTransaction>) {
-        let (source, arrival) = (submitter.into(), submitter.get_arrival());
-        let (id, inputs) = (transaction.id(), transaction.inputs().iter());
-        self.unadmitted.insert((source, id), transaction.clone());
-        (self.unadmitted_spenders).extend(inputs.map(|input| ((source, *input), (id, arrival))));
+        self.unadmitted
+            .insert((submitter.into(), transaction.id()), transaction.clone());
+        self.order
+            .insert_transaction(submitter.get_position(), transaction);
     }
 
-    fn remove_unadmitted(&mut self, source: Source, transaction: &VerifiedTransaction) {
-        self.unadmitted.remove(&(source, transaction.id()));
-        for key in transaction.inputs().iter().map(|input| (source, *input)) {
-            if (self.unadmitted_spenders.get(&key)).is_some_and(|(id, _)| *id == transaction.id()) {
-                self.unadmitted_spenders.remove(&key);
-            }
-        }
+    fn remove_unadmitted(&mut self, submitter: Submitter, transaction: &VerifiedTransaction) {
+        self.unadmitted
+            .remove(&(submitter.into(), transaction.id()));
+        self.order
+            .remove_transaction(submitter.get_position(), transaction);
     }
 
     fn charge_unpaid_work(&mut self, source: Source, work: Work) {
@@ -265,7 +268,7 @@ impl ScriptChecks {
 }
 
 impl Mempool {
-    /// Returns true if `transaction` must wait for its scripts or for those of a parent or a rival. Its
+    /// Returns true if `transaction` must wait for its scripts or for those of a predecessor. Its
     /// admission then resumes, or is refused, without the caller.
     pub(super) fn defer_admission(
         &mut self,
@@ -279,21 +282,14 @@ impl Mempool {
         }
         let source = submitter.into();
         let ancestors = self.list_unchecked_ancestors(effects, transaction);
-        if !self.scripts.is_unchecked(transaction)
-            && ancestors.is_empty()
+        let is_blocked = !ancestors.is_empty() || self.scripts.is_blocked(submitter, transaction);
+        if !is_blocked
             && !self
                 .scripts
                 .has_unadmitted_predecessor(submitter, transaction)
             || self.views.find_batch(&transaction.id()).is_some()
         {
             return false;
-        }
-        if let Submitter::Client(_, id, _) = submitter {
-            let value = (effects.now + ANSWER_TIMEOUT, transaction.clone());
-            self.scripts
-                .unanswered
-                .entry((id, transaction.id()))
-                .or_insert(value);
         }
         let wait = self
             .flow
@@ -305,7 +301,22 @@ impl Mempool {
             .map(|ancestor| estimate_work(ancestor))
             .sum();
         let queue = &mut self.scripts.queues[QueueKind::Admissions as usize];
-        if wait.is_some() && queue.has_capacity(&source, work + ancestor_work) {
+        let can_wait = wait.is_some() && queue.has_capacity(&source, work + ancestor_work);
+        // Readers never cause the refusal of a spend.
+        if !can_wait && !is_blocked {
+            return false;
+        }
+        if let Submitter::Client(client, id, arrival) = submitter {
+            let submission = Submission {
+                id,
+                client,
+                arrival,
+                transaction: transaction.clone(),
+            };
+            (self.scripts.unanswered.entry((id, transaction.id())))
+                .or_insert((effects.now + ANSWER_TIMEOUT, submission));
+        }
+        if can_wait {
             for ancestor in ancestors {
                 let work = estimate_work(&ancestor);
                 queue.push_request(source, Request::Ancestor(submitter, ancestor), work);
@@ -372,9 +383,18 @@ impl Mempool {
 
     pub(super) fn handle_script_deadlines(&mut self, effects: &mut Effects) {
         let overdue = (self.scripts.unanswered).extract_if(.., |_, (time, _)| *time <= effects.now);
-        for ((id, _), (_, transaction)) in Vec::from_iter(overdue) {
-            self.counters.refused += 1;
-            self.refuse_submission(effects, id, &transaction, OVERLOADED);
+        let mut overdue = Vec::from_iter(overdue.map(|(_, (_, submission))| submission));
+        overdue.sort_by_key(|submission| submission.arrival);
+        for submission in overdue {
+            let (submitter, transaction) = (submission.to_submitter(), &submission.transaction);
+            if self.scripts.is_blocked(submitter, transaction) {
+                self.counters.refused += 1;
+                self.refuse_submission(effects, submission.id, transaction, OVERLOADED);
+            } else {
+                // It has waited only for readers.
+                self.scripts.remove_unadmitted(submitter, transaction);
+                self.finish_submission(effects, submission);
+            }
         }
         let (now, scripts) = (effects.now, &mut self.scripts);
         if let Some((id, _)) = scripts.admission_job.take_if(|(_, time)| *time <= now) {
@@ -459,8 +479,13 @@ impl Mempool {
                 .record_result(effects.now, retention, source, &transaction, &result);
             match (request, result) {
                 (Request::Admission(submitter, ..), result) => {
-                    self.scripts.remove_unadmitted(source, &transaction);
-                    if self.has_input_arrived(&result)
+                    self.scripts.remove_unadmitted(submitter, &transaction);
+                    // The successors of a repeated check follow it to the end of the queue.
+                    let has_predecessor = !result.as_ref().is_err_and(is_flag_mismatch)
+                        && self
+                            .scripts
+                            .has_unadmitted_predecessor(submitter, &transaction);
+                    if (has_predecessor || self.has_input_arrived(&result))
                         && !self.scripts.is_answered(submitter, transaction.id())
                         && self.defer_admission(effects, submitter, &transaction)
                     {
@@ -528,17 +553,13 @@ impl Mempool {
             (Submitter::Client(_, id, _), Err((transaction, error))) => {
                 self.refuse_submission(effects, id, &transaction, error)
             }
-            (Submitter::Peer(peer), Ok(transaction)) => {
+            (Submitter::Peer(..), Ok(transaction)) => {
                 if let Err(error) = self.admit_transaction(effects, transaction.clone()) {
-                    self.resume_admission(
-                        effects,
-                        Submitter::Peer(peer),
-                        Err((transaction.clone(), error)),
-                    );
+                    self.resume_admission(effects, submitter, Err((transaction.clone(), error)));
                 }
                 self.local.set_forwarded(&transaction.id(), true);
             }
-            (Submitter::Peer(peer), Err((transaction, _))) => effects.send(
+            (Submitter::Peer(peer, _), Err((transaction, _))) => effects.send(
                 peer,
                 Priority::Committed,
                 MempoolMessage::Refuse(vec![transaction.id()]),
@@ -552,8 +573,7 @@ impl Mempool {
             Request::Admission(submitter, transaction, deadline)
                 if *deadline < effects.now && self.scripts.is_unchecked(transaction) =>
             {
-                self.scripts
-                    .remove_unadmitted(request.get_source(), transaction);
+                self.scripts.remove_unadmitted(*submitter, transaction);
                 self.counters.refused += 1;
                 self.resume_admission(effects, *submitter, Err((transaction.clone(), OVERLOADED)));
                 return None;

@@ -15,6 +15,7 @@ mod peers;
 mod pending;
 mod postponement;
 mod read_errors;
+mod readers;
 mod recovery;
 mod refusals;
 mod replacement;

@@ -50,6 +50,17 @@ pub fn create_child_mint(network: &TestNetwork, parent: &Transaction) -> Transac
     network.sign_transaction(script.add_to(begin_child(&[parent]), collateral))
 }
 
+/// Returns a transaction with a script that spends fund `fund_index` and reads fund `read_index`.
+pub fn create_script_reader(
+    network: &TestNetwork,
+    fund_index: usize,
+    read_index: usize,
+) -> Transaction {
+    let (reference, output) = &network.funds[read_index];
+    let builder = begin_mint(network, fund_index, &CostlyScript::create_succeeding(UNITS));
+    network.sign_transaction(builder.add_reference_input(*reference, output))
+}
+
 pub fn create_bundle(
     network: &TestNetwork,
     pool_index: usize,

@@ -1,0 +1,17 @@
+# A spend overtook the earlier readers of its input
+
+**Found by** a tester of the mempool's fixes, a model.
+
+**Symptom.** A batch had a Plutus transaction, and then a payment that spent its reference input or collateral. The Plutus one expired or got 400.
+
+**Causes.** The script queue did not index reads. A check that was repeated, because its parent arrived meanwhile, moved behind its successors. After admission, the release and the producers order by fee, and producers skip a transaction whose scripts they have not run.
+
+**Fix.** The script queue and the queue for the work budget share one index of order. A successor follows a repeated check. A spend that waits only for readers is admitted when the queue is full or its timeout ends. The entry node then holds a spend until the earlier readers that it could overtake are selected.
+
+**Rejected by argument.** Ordering readers first in each selection needs an index of all reads in the pool, and misses readers that are still queued or unchecked. Waiting for the readers of all clients would let anyone delay each update of an oracle. Waiting for every reader would give each pair of an alternating batch a block of its own.
+
+**Cost.** Such a spend lands about one block later, and at most 20 s later.
+
+**Limits.** Readers must never starve a spend. So an urgent fee, a short TTL and another client's spend still overtake. The client is not stored, so a restart ends the wait. One release examines 20,000 readers.
+
+**Tests.** Five tests of `tests/mempool/readers.rs` failed before the fix. The other two cover the spends that must not wait.
