@@ -18,8 +18,8 @@ error, and each reopening started the same compaction.
 After a repeated failure, the node opens the engine without its thread and runs the next compaction step itself,
 which gives the true error. If that is corruption, it finds the damaged value files by their checksums, writes their
 intact values again and deletes the damaged bodies, manifests and bundles. A merge of the keyspace's tables, with
-the moving of values turned off, then leaves the files unreferenced. The node fetches a deleted object when it is
-needed. A damaged current value that is [not replaceable](bug-damaged-id-list-sets-store-aside.md), or a damaged table, sets the directory aside. The replica and the history
+the moving of values turned off, then leaves the files unreferenced. The node [fetches a deleted object](bug-damaged-object-fails-backups.md)
+again. A damaged current value that is [not replaceable](bug-damaged-id-list-sets-store-aside.md), or a damaged table, sets the directory aside. The replica and the history
 index take the same path.
 
 Always setting the store aside was rejected, because a node whose peers are all pruned cannot fetch the chain again.

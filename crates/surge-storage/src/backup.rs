@@ -1,5 +1,7 @@
 //! A consistent copy of a running node's store, as one stream of checksummed frames.
 
+mod table_copy;
+
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::ops::Range;
@@ -12,7 +14,9 @@ use minicbor::{Decode, Encode};
 use surge_consensus::{ChainConfig, Height};
 use surge_protocol::RecoveredState;
 
+use self::table_copy::TableCopy;
 use crate::committed_ebs::CONFIRMED_DIRECTORY_NAME;
+use crate::damaged_objects::find_damaged_blocks;
 use crate::directory::{create_directory, get_history_path, remove_directory};
 use crate::error::{Result, StorageError};
 use crate::frame::{HashedStream, read_frame, write_frame};
@@ -65,6 +69,8 @@ pub struct RestoredBackup {
     pub confirmed_height: Height,
     /// The confirmed blocks whose transactions only a peer can supply.
     pub incomplete_heights: Range<Height>,
+    /// The same for the blocks that were damaged on the node that wrote the backup.
+    pub damaged_heights: Vec<Height>,
 }
 
 impl Reader {
@@ -92,31 +98,33 @@ impl Database {
         sink: impl Write,
         get_history: impl FnOnce() -> Result<Option<Arc<HistoryIndex>>>,
     ) -> Result<()> {
-        self.write_backup_with(sink, get_history, false)
+        self.write_backup_with(sink, get_history, false, |_| {})
     }
 
-    /// Like [`Self::write_backup`], but with `allows_incomplete` it also succeeds during a backfill.
+    /// Like [`Self::write_backup`], but asks `request_block` to fetch each damaged block. With
+    /// `allows_incomplete` it also succeeds during a backfill, or if such a block does not arrive.
     pub fn write_backup_with(
         &self,
         sink: impl Write,
         get_history: impl FnOnce() -> Result<Option<Arc<HistoryIndex>>>,
         allows_incomplete: bool,
+        request_block: impl Fn(Height),
     ) -> Result<()> {
         // Only the writer deletes deltas, so under its lock the tables have all that the runs lack.
-        let (completeness, version, eb_files, scan) = self.run_writer(|writer, _, _| {
-            let (tables, version) = (&writer.tables, writer.outputs.get_version());
-            let eb_files = writer
-                .committed_ebs
-                .open_confirmed_files(version.progress.height)?;
-            Ok((
-                writer.create_reader().require_complete_history(),
-                version,
-                eb_files,
-                tables
-                    .engine
-                    .start_detached_scan(tables.all(), Tables::is_derived),
-            ))
-        })?;
+        let (completeness, version, eb_files, stake_snapshots, scan) =
+            self.run_writer(|writer, _, _| {
+                let (tables, version) = (&writer.tables, writer.outputs.get_version());
+                let eb_files = writer
+                    .committed_ebs
+                    .open_confirmed_files(version.progress.height)?;
+                Ok((
+                    writer.create_reader().require_complete_history(),
+                    version,
+                    eb_files,
+                    writer.stake_snapshots.clone(),
+                    tables.engine.start_detached_scan(tables.all()),
+                ))
+            })?;
         if !allows_incomplete {
             completeness?;
         }
@@ -136,24 +144,20 @@ impl Database {
                 write_frame(&mut sink, &Frame::EbFilePart(name.clone(), bytes.into()))?;
             }
         }
-        for entry in scan {
-            let (index, key, value) = entry?;
-            write_frame(
-                &mut sink,
-                &Frame::Entry(
-                    KEYSPACE_NUMBERS[index],
-                    key.to_vec().into(),
-                    value.to_vec().into(),
-                ),
-            )?;
-        }
+        let copy = TableCopy {
+            database: self,
+            sink: &mut sink,
+            stake_snapshots,
+            allows_incomplete,
+        };
+        copy.write_entries(scan, request_block)?;
         // This scan starts after that of the store, so it covers every block that the store has pruned.
         let history_scan = get_history()?.map(|index| index.start_scan());
         for entry in history_scan.into_iter().flatten() {
             let (_, key, value) = entry?;
             write_frame(
                 &mut sink,
-                &Frame::HistoryEntry(key.to_vec().into(), value.to_vec().into()),
+                &Frame::HistoryEntry(key.to_vec().into(), value?.to_vec().into()),
             )?;
         }
         let end = Frame::End(Some(sink.get_checksum()));
@@ -196,6 +200,8 @@ pub fn restore_backup(
             is_intact.then_some(()),
             "a UTxO set that matches the state hash",
         )?;
+        let damaged_keys = writer.create_reader().list_damaged_objects()?;
+        let damaged_blocks = find_damaged_blocks(|| Ok(writer.create_reader()), damaged_keys)?;
         let [restored_path, history_path] = [store_path, path].map(get_history_path);
         if restored_path.try_exists()? {
             remove_directory(&history_path)?;
@@ -204,6 +210,7 @@ pub fn restore_backup(
         Ok(RestoredBackup {
             confirmed_height: confirmed.height,
             incomplete_heights: writer.create_reader().get_incomplete_heights()?,
+            damaged_heights: damaged_blocks.into_keys().collect(),
         })
     });
     result.map_err(|error| match error {

@@ -42,6 +42,10 @@ pub enum StorageError {
         .0.start, .0.end - 1
     )]
     IncompleteHistory(Range<Height>),
+    #[error(
+        "the blocks at heights {0:?} are damaged, and no peer has supplied them; `allow_incomplete=true` omits them from a backup"
+    )]
+    DamagedBlocks(Vec<Height>),
 }
 
 impl From<io::Error> for StorageError {

@@ -167,7 +167,7 @@ impl crate::Database {
         let result = match failure {
             Some(error @ StorageError::Corrupt(_)) => Err(error),
             Some(_) => {
-                repair_compaction(&path, |_, _| false).and_then(|()| HistoryIndex::open(&path))
+                repair_compaction(&path, |_, _| Ok(false)).and_then(|()| HistoryIndex::open(&path))
             }
             None => HistoryIndex::open(&path),
         };
@@ -386,8 +386,7 @@ impl HistoryIndex {
 
     pub(crate) fn start_scan(&self) -> DetachedScan {
         let _guard = self.commit_lock.lock();
-        self.engine
-            .start_detached_scan([&self.keyspace], |_, _| false)
+        self.engine.start_detached_scan([&self.keyspace])
     }
 
     /// Inserts an entry that [`Self::start_scan`] returned.

@@ -18,6 +18,7 @@
 mod backup;
 mod block_transactions;
 mod committed_ebs;
+mod damaged_objects;
 mod database;
 mod directory;
 mod engine;

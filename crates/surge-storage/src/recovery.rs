@@ -124,7 +124,7 @@ impl Opener {
             }
             let mut batch = tables.engine.batch();
             index_block(&mut batch, &tables, genesis);
-            store_summary(&mut batch, &tables, genesis, &mut 0);
+            store_summary(&mut batch, &tables, genesis, &mut Default::default());
             batch.commit()?;
             tables.engine.sync_journal()?;
             let files = OutputFiles::new(path, self.create_corruption_flag())?;
@@ -165,11 +165,7 @@ impl Opener {
         let reader = Reader::new(tables.clone(), corruption.clone());
         let summary = read_summary(&reader)?;
         let confirmed_height = get_summary_height(&summary);
-        let next_snapshot_index = summary
-            .snapshots
-            .keys()
-            .next_back()
-            .map_or(0, |index| index + 1);
+        let stake_snapshots = summary.snapshots.clone();
         check_markers(&reader, confirmed_height)?;
         self.migrate_store(&reader, &summary)?;
         // The first reader does not see what the migration wrote.
@@ -189,7 +185,7 @@ impl Opener {
             confirmed_height,
             history_gap: state.history_gap.clone(),
             first_delta_height: find_first_delta(&reader)?.unwrap_or(confirmed_height + 1),
-            next_snapshot_index,
+            stake_snapshots,
             leases: reader
                 .collect_values(&tables.unconfirmed, Prefix::Lease)?
                 .into_iter()

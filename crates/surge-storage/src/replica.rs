@@ -129,7 +129,7 @@ impl Replica {
 
     /// See [`repair_compaction`]. It replaces a replica that it cannot repair with an empty one.
     pub fn repair_compaction(path: &Path) -> Result<()> {
-        match repair_compaction(path, |_, _| false) {
+        match repair_compaction(path, |_, _| Ok(false)) {
             Err(StorageError::Corrupt(cause)) => Self::recreate(path, &cause).map(drop),
             result => result,
         }

@@ -13,6 +13,7 @@ use surge_crypto::codec;
 use surge_ledger::Slot;
 use surge_protocol::{ConfirmedBlock, ObjectKey, SignedKind};
 
+use crate::damaged_objects::insert_damage_marker;
 use crate::engine::{Engine, LEVEL_0_TABLE_COUNT, MEMTABLE_BYTES, repair_compaction};
 use crate::error::Result;
 use crate::locations::LocationIndex;
@@ -147,6 +148,8 @@ pub enum Prefix {
     SpentOutputs = 22,
     /// `objects`: the same for the older outputs that all blocks up to a snapshot's height spend.
     SkippedSpentOutputs = 23,
+    /// `objects`: the key of an object that a peer must supply again, to that key.
+    DamagedObject = 32,
 }
 
 impl Prefix {
@@ -265,24 +268,27 @@ impl Tables {
     /// See [`repair_compaction`]. It drops damaged objects, which the node fetches again, and the
     /// values that a [`Reader`](crate::Reader) rebuilds or can do without.
     pub fn repair_compaction(store_path: &Path) -> Result<()> {
-        repair_compaction(&store_path.join("tables"), |name, key| {
-            let is_snapshot = key.starts_with(&Prefix::Stake.to_key());
-            Self::is_derived(name, key)
-                || (name == "objects" && (is_snapshot || codec::decode::<ObjectKey>(key).is_ok()))
+        repair_compaction(&store_path.join("tables"), |keyspace, key| {
+            if &keyspace.name()[..] != "objects" {
+                return Ok(false);
+            }
+            match codec::decode::<ObjectKey>(key) {
+                Ok(key) => insert_damage_marker(keyspace, &key).map(|()| true),
+                Err(_) => Ok(Self::is_optional(key)),
+            }
         })
     }
 
-    /// Returns whether a store without the value of `key` in the keyspace `name` has the whole chain.
-    pub fn is_derived(name: &str, key: &[u8]) -> bool {
+    /// Returns whether a store without the value of `key` in `objects` has the whole chain. Opening
+    /// the store checks the stake snapshots that are in use.
+    pub fn is_optional(key: &[u8]) -> bool {
         let prefixes = [
+            Prefix::Stake,
             Prefix::TransactionIds,
             Prefix::SpentOutputs,
             Prefix::SkippedSpentOutputs,
         ];
-        name == "objects"
-            && prefixes
-                .iter()
-                .any(|prefix| key.starts_with(&prefix.to_key()))
+        (prefixes.iter()).any(|prefix| key.starts_with(&prefix.to_key()))
     }
 
     pub fn open(store_path: &Path) -> Result<Self> {

@@ -2,12 +2,12 @@
 
 mod snapshot_import;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use fjall::OwnedWriteBatch;
 use minicbor::bytes::ByteSlice;
-use surge_consensus::{AppliedBlock, Height};
+use surge_consensus::{AppliedBlock, Height, StakeSnapshot};
 use surge_crypto::codec;
 use surge_ledger::{Slot, TransactionId};
 use surge_protocol::{Admission, HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey, Record};
@@ -31,8 +31,8 @@ pub struct Writer {
     pub history_gap: HistoryGap,
     /// The smallest height whose UTxO delta may be stored.
     pub first_delta_height: Height,
-    /// The smallest snapshot index that is not stored yet.
-    pub next_snapshot_index: u64,
+    /// The stake snapshots that the confirmed block needs. No later one is stored.
+    pub stake_snapshots: BTreeMap<u64, StakeSnapshot>,
     /// The expiry slots of the stored objects that no confirmed block references.
     pub leases: HashMap<ObjectKey, Slot>,
     /// The keys of the stored headers.
@@ -101,12 +101,13 @@ impl Writer {
     }
 }
 
-/// Stores the summary of `block`, with its stake snapshots from `next_snapshot_index` on.
+/// Stores the summary of `block`, with its stake snapshots that `stored_snapshots` lacks, and
+/// replaces `stored_snapshots` with its own.
 pub fn store_summary(
     batch: &mut OwnedWriteBatch,
     tables: &Tables,
     block: &AppliedBlock,
-    next_snapshot_index: &mut u64,
+    stored_snapshots: &mut BTreeMap<u64, StakeSnapshot>,
 ) {
     let summary = block.get_summary();
     batch.insert(
@@ -116,14 +117,17 @@ pub fn store_summary(
     );
     let hash = codec::encode(block.ledger.utxo_hash());
     batch.insert(&tables.ledger, Prefix::UtxoHash.to_key(), hash);
-    for (index, snapshot) in summary.snapshots.range(*next_snapshot_index..) {
+    let next_index = stored_snapshots
+        .last_key_value()
+        .map_or(0, |(index, _)| index + 1);
+    for (index, snapshot) in summary.snapshots.range(next_index..) {
         batch.insert(
             &tables.objects,
             Prefix::Stake.join_number(*index),
             codec::encode(snapshot),
         );
-        *next_snapshot_index = index + 1;
     }
+    *stored_snapshots = summary.snapshots;
 }
 
 /// One batch under construction. `reader` does not see its earlier records.
@@ -281,12 +285,7 @@ impl<'a> BatchBuilder<'a> {
 
     fn store_state(&mut self, block: &AppliedBlock) -> Result<()> {
         let (writer, tables) = (&mut *self.writer, &self.reader.tables);
-        store_summary(
-            &mut self.batch,
-            tables,
-            block,
-            &mut writer.next_snapshot_index,
-        );
+        store_summary(&mut self.batch, tables, block, &mut writer.stake_snapshots);
         store_delta(&mut self.batch, tables, &writer.committed_ebs, block)?;
         let table_height = writer.outputs.get_version().progress.height;
         while writer.first_delta_height <= table_height {

@@ -36,6 +36,12 @@ impl RestoreCommand {
                 heights.end - 1
             );
         }
+        if !restored.damaged_heights.is_empty() {
+            eprintln!(
+                "warning: the backup lacks the damaged blocks at heights {:?}; the node must fetch them from a peer",
+                restored.damaged_heights
+            );
+        }
         Ok(())
     }
 }

@@ -261,6 +261,7 @@ impl Instance {
             shared.clone(),
             api.watch_damaged_heights(),
         ));
+        tokio::spawn(tasks::repair_damaged_blocks(shared.clone()));
         if let Some(count) = config.retained_block_count {
             tokio::spawn(tasks::prune_history(shared.clone(), count));
         }

@@ -23,6 +23,10 @@ pub const MAX_OUTSTANDING_SUBMISSION_COUNT: usize = 8192;
 const MAX_SUBMISSION_BATCH_COUNT: usize = 128;
 /// Bounds the events that queries can cause.
 const DAMAGE_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// Time between two checks for damaged objects, and between two requests of their blocks.
+const DAMAGE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// Delay after a check that found a block, because such a check reads every retained manifest.
+const DAMAGE_RETRY_DELAY: Duration = Duration::from_mins(5);
 /// Time after a signal at which the process exits, even if a thread is still blocked on the disk.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
@@ -76,6 +80,27 @@ pub async fn forward_damaged_heights(shared: Arc<Shared>, mut heights: watch::Re
     while heights.changed().await.is_ok() {
         shared.send_event(Event::BlockDamaged(*heights.borrow_and_update()));
         tokio::time::sleep(DAMAGE_REPORT_INTERVAL).await;
+    }
+}
+
+/// Keeps requesting each confirmed block in which a compaction or a backup has found damage.
+pub async fn repair_damaged_blocks(shared: Arc<Shared>) {
+    loop {
+        tokio::time::sleep(DAMAGE_CHECK_INTERVAL).await;
+        match tokio::task::block_in_place(|| shared.database.list_damaged_heights()) {
+            Ok(heights) if heights.is_empty() => continue,
+            // The store is being reopened.
+            Err(surge_storage::StorageError::Closed) => continue,
+            Ok(heights) => {
+                for height in heights {
+                    tracing::warn!(height, "requesting a damaged block from peers");
+                    shared.send_event(Event::BlockDamaged(height));
+                    tokio::time::sleep(DAMAGE_CHECK_INTERVAL).await;
+                }
+            }
+            Err(error) => tracing::warn!(%error, "cannot list the damaged blocks"),
+        }
+        tokio::time::sleep(DAMAGE_RETRY_DELAY).await;
     }
 }
 

@@ -4,6 +4,7 @@
 //! the engine cannot be reopened. An iterator of a tree pins only the buffers and the files that
 //! existed at its creation. So all iterators are created under one snapshot, which is then closed.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::{Arc, Weak};
 
@@ -12,11 +13,10 @@ use lsm_tree::Guard;
 use parking_lot::Mutex;
 
 use super::Engine;
-use super::repair::IsReplaceable;
 use crate::error::{Result, StorageError};
 
-/// The index of a keyspace, a key and its value.
-type ScanEntry = (usize, Slice, Slice);
+/// The index of a keyspace, a key and its value. The scan continues after an unreadable value.
+type ScanEntry = (usize, Slice, Result<Slice>);
 /// `None` once the engine is closed.
 type SharedEntries = Mutex<Option<Box<dyn Iterator<Item = Result<ScanEntry>> + Send>>>;
 
@@ -50,30 +50,26 @@ impl Drop for ScanRegistry {
 }
 
 impl Engine {
-    /// Starts a scan of the current entries of `keyspaces`, in their order. It skips a damaged value
-    /// for which `is_replaceable` holds.
+    /// Starts a scan of the current entries of `keyspaces`, in their order.
     pub fn start_detached_scan<'a>(
         &self,
         keyspaces: impl IntoIterator<Item = &'a Keyspace>,
-        is_replaceable: IsReplaceable,
     ) -> DetachedScan {
         let snapshot = self.snapshot();
         let scans = keyspaces.into_iter().enumerate().map(|(index, keyspace)| {
-            let name = keyspace.name().clone();
             let entries = keyspace.tree.iter(snapshot.seqno(), None);
             entries.filter_map(move |entry| {
-                let may_skip = std::cell::Cell::new(false);
+                let read_key = Cell::new(None);
                 let result = entry.into_inner_if(|key| {
-                    may_skip.set(is_replaceable(&name, key));
+                    read_key.set(Some(key.clone()));
                     true
                 });
                 match result.map_err(|error| StorageError::from(fjall::Error::from(error))) {
-                    Ok((key, value)) => Some(Ok((index, key, value?))),
-                    Err(StorageError::Corrupt(cause)) if may_skip.get() => {
-                        tracing::warn!(cause, "skipping a damaged, replaceable value");
-                        None
-                    }
-                    Err(error) => Some(Err(error)),
+                    Ok((key, value)) => Some(Ok((index, key, Ok(value?)))),
+                    Err(error) => Some(match read_key.take() {
+                        Some(key) => Ok((index, key, Err(error))),
+                        None => Err(error),
+                    }),
                 }
             })
         });

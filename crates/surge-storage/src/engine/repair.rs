@@ -15,8 +15,8 @@ const CACHE_BYTES: u64 = 4 << 20;
 /// Its presence in the directory of a keyspace makes a repair check the value files.
 const REQUEST_FILE_NAME: &str = "repair";
 
-/// Tells from the name of a keyspace and a key whether the node can do without that value.
-pub type IsReplaceable = fn(&str, &[u8]) -> bool;
+/// Records the loss of the value at a key of a keyspace. Returns false if the node needs that value.
+pub type AcceptLoss = fn(&Keyspace, &[u8]) -> Result<bool>;
 
 /// Records damage that a compaction has found, but that the next regular step may not reach.
 pub(super) fn request_repair(keyspace: &Keyspace) {
@@ -28,7 +28,7 @@ pub(super) fn request_repair(keyspace: &Keyspace) {
 /// Runs the next compaction step of each keyspace of the closed engine at `path`, because the
 /// engine's thread does not report why it failed. It retires damaged value files, and fails with
 /// [`StorageError::Corrupt`] if a table or a current value that is not replaceable is damaged.
-pub fn repair_compaction(path: &Path, is_replaceable: IsReplaceable) -> Result<()> {
+pub fn repair_compaction(path: &Path, accept_loss: AcceptLoss) -> Result<()> {
     let engine = Engine::open_with_threads(path, CACHE_BYTES, 0)?;
     let mut tree_paths = Vec::new();
     for name in engine.list_keyspace_names() {
@@ -37,7 +37,7 @@ pub fn repair_compaction(path: &Path, is_replaceable: IsReplaceable) -> Result<(
         let request_path = keyspace.path().join(REQUEST_FILE_NAME);
         let is_requested = request_path.try_exists()?;
         let is_suspect = is_requested || matches!(result, Err(StorageError::Corrupt(_)));
-        match is_suspect && supersede_damaged_files(&keyspace, is_replaceable)? {
+        match is_suspect && supersede_damaged_files(&keyspace, accept_loss)? {
             true => tree_paths.push(keyspace.path().to_owned()),
             false => result?,
         }
@@ -53,7 +53,7 @@ pub fn repair_compaction(path: &Path, is_replaceable: IsReplaceable) -> Result<(
 }
 
 /// Writes the current values of each damaged file again, and returns whether there was such a file.
-fn supersede_damaged_files(keyspace: &Keyspace, is_replaceable: IsReplaceable) -> Result<bool> {
+fn supersede_damaged_files(keyspace: &Keyspace, accept_loss: AcceptLoss) -> Result<bool> {
     let (version, mut has_damage) = (keyspace.tree.current_version(), false);
     for file in version.blob_files.iter() {
         if is_intact(file)? {
@@ -70,7 +70,7 @@ fn supersede_damaged_files(keyspace: &Keyspace, is_replaceable: IsReplaceable) -
             match keyspace.get(&key).map_err(StorageError::from) {
                 Ok(Some(value)) => keyspace.insert(key, value)?,
                 Ok(None) => keyspace.remove(key)?,
-                Err(StorageError::Corrupt(_)) if is_replaceable(keyspace.name(), &key) => {
+                Err(StorageError::Corrupt(_)) if accept_loss(keyspace, &key)? => {
                     keyspace.remove(key)?
                 }
                 Err(error) => return Err(error),

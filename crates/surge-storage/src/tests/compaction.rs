@@ -54,7 +54,7 @@ fn prepare_failing_compaction(fixture: &Fixture, get_key: fn(u8) -> Vec<u8>, dam
 }
 
 /// Fails two operations, as the failing compaction does, and returns the result of the next.
-fn fail_repeatedly(fixture: &Fixture) -> Result<(), StorageError> {
+pub(super) fn fail_repeatedly(fixture: &Fixture) -> Result<(), StorageError> {
     (0..2).for_each(|_| fixture.fail_operation());
     fixture.database.sync()
 }
@@ -164,7 +164,7 @@ fn damaged_list_of_ids_is_rebuilt() {
     }
 }
 
-fn get_objects_path(fixture: &Fixture) -> PathBuf {
+pub(super) fn get_objects_path(fixture: &Fixture) -> PathBuf {
     let reader = fixture.database.read().unwrap();
     reader.tables.objects.path().into()
 }

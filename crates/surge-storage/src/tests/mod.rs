@@ -1,5 +1,6 @@
 //! The fixture of the store's tests.
 
+mod backup_damage;
 mod compaction;
 mod damage;
 pub mod directory_syncs;

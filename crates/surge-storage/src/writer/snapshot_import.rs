@@ -40,7 +40,7 @@ impl BatchBuilder<'_> {
             &mut self.batch,
             tables,
             target,
-            &mut self.writer.next_snapshot_index,
+            &mut self.writer.stake_snapshots,
         );
         self.end_leases(target);
         self.remove_headers(target.height);

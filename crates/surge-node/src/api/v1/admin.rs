@@ -21,7 +21,8 @@ const PIPE_BYTES: usize = 1 << 20;
 #[derive(serde::Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct BackupQuery {
-    /// Accepts a backup without the confirmed transactions that the node has yet to fetch.
+    /// Accepts a backup without the confirmed transactions that the node has yet to fetch, or that
+    /// are damaged and that no peer supplies.
     #[serde(default)]
     allow_incomplete: bool,
 }
@@ -74,6 +75,7 @@ pub async fn get_backup(
             sink,
             || state.indexer.open_index(database),
             allows_incomplete,
+            |height| _ = state.damaged_height.send_replace(height),
         )
     });
     // A failure aborts the response, so the client cannot mistake a partial backup for a whole one.

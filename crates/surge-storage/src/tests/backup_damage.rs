@@ -1,0 +1,129 @@
+//! Backups of a store with a damaged value.
+
+use surge_consensus::Height;
+use surge_crypto::codec;
+use surge_protocol::{NO_EXPIRY_SLOT, Store};
+
+use super::*;
+use crate::{StorageError, restore_backup};
+
+/// Returns a store in which the body or the bundle of block 2 is damaged, and that object.
+fn create_damaged_store(is_body: bool) -> (Fixture, Object) {
+    let mut fixture = Fixture::new();
+    let payments = fixture.create_payments(0..20);
+    let data = fixture.confirm_endorser_block(&payments[..10], &payments[10..]);
+    let (object, payment) = match is_body {
+        true => (
+            Object::Body(fixture.tip.hash, fixture.tip.body.clone()),
+            &payments[10],
+        ),
+        false => (Object::Bundle(data.bundles[0].bundle.clone()), &payments[0]),
+    };
+    fixture.confirm_transactions(0, &[]);
+    damage_value(&fixture, payment.bytes());
+    fixture.restart();
+    (fixture, object)
+}
+
+fn damage_value(fixture: &Fixture, content: &[u8]) {
+    fixture.flush_tables();
+    damage_content(
+        &compaction::get_objects_path(fixture).join("blobs"),
+        content,
+    );
+}
+
+fn supply_object(database: &Database, object: &Object) {
+    let record = Record::Object {
+        object: object.clone(),
+        expiry_slot: NO_EXPIRY_SLOT,
+    };
+    database.write(&[record]).unwrap();
+}
+
+/// Returns the store that a backup restores to, and the heights that the restore names as damaged.
+fn copy_store(
+    fixture: &Fixture,
+    allows_incomplete: bool,
+    request_block: impl Fn(Height),
+) -> Result<(Database, Vec<Height>, TempDir), StorageError> {
+    let (mut backup, directory) = (Vec::new(), TempDir::new().unwrap());
+    (fixture.database).write_backup_with(
+        &mut backup,
+        || Ok(None),
+        allows_incomplete,
+        request_block,
+    )?;
+    let restored = restore_backup(&backup[..], directory.path(), &fixture.network.config).unwrap();
+    let (database, _) = open_database(&fixture.network, directory.path());
+    Ok((database, restored.damaged_heights, directory))
+}
+
+#[test]
+fn backup_fetches_a_damaged_body_or_bundle() {
+    for (is_body, is_compacted) in itertools::iproduct!([true, false], [false, true]) {
+        let (fixture, object) = create_damaged_store(is_body);
+        if is_compacted {
+            std::fs::File::create(compaction::get_objects_path(&fixture).join("repair")).unwrap();
+            compaction::fail_repeatedly(&fixture).unwrap();
+            assert_eq!(fixture.database.list_damaged_heights().unwrap(), [2]);
+        }
+        let supply_block = |height| {
+            assert_eq!(height, 2);
+            supply_object(&fixture.database, &object);
+        };
+        let (restored, heights, _directory) = copy_store(&fixture, false, supply_block).unwrap();
+        assert!(heights.is_empty());
+        for database in [&restored, &fixture.database] {
+            assert!(database.get_object(&object.key()).unwrap().is_some());
+            assert!(database.list_damaged_heights().unwrap().is_empty());
+            assert!(
+                database
+                    .read()
+                    .unwrap()
+                    .list_damaged_objects()
+                    .unwrap()
+                    .is_empty()
+            );
+        }
+    }
+}
+
+#[test]
+fn backup_omits_a_block_that_no_peer_supplies_only_on_request() {
+    let (mut fixture, _) = create_damaged_store(false);
+    let result = copy_store(&fixture, false, |_| {});
+    assert!(matches!(result, Err(StorageError::DamagedBlocks(heights)) if heights == [2]));
+    let (restored, heights, _directory) = copy_store(&fixture, true, |_| {}).unwrap();
+    assert_eq!(heights, [2]);
+    fixture.database.sync().unwrap();
+    fixture.restart();
+    for database in [&restored, &fixture.database] {
+        assert_eq!(database.list_damaged_heights().unwrap(), [2]);
+    }
+}
+
+#[test]
+fn backup_omits_the_damaged_body_of_a_pruned_block() {
+    let (fixture, _) = create_damaged_store(true);
+    fixture.database.prune_history(0).unwrap();
+    copy_store(&fixture, false, |height| panic!("requested block {height}")).unwrap();
+}
+
+#[test]
+fn backup_repairs_a_stake_snapshot_in_use_and_omits_an_unused_one() {
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1_000; 8]);
+    let mut fixture = Fixture::with_network(network);
+    fixture.confirm_transactions(0, &[]);
+    let (_, snapshot) = fixture.tip.get_summary().snapshots.pop_first().unwrap();
+    damage_value(&fixture, &codec::encode(&snapshot));
+    let objects = fixture.database.read().unwrap().tables.objects.clone();
+    let unused_key = crate::schema::Prefix::Stake.join_number(100);
+    objects.insert(unused_key, [0xab; 2_000]).unwrap();
+    drop(objects);
+    damage_value(&fixture, &[0xab; 2_000]);
+
+    copy_store(&fixture, false, |_| {}).unwrap();
+    fixture.database.sync().unwrap();
+    assert_eq!(fixture.restart().confirmed.height, 1);
+}

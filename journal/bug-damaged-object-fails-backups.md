@@ -1,0 +1,20 @@
+# A damaged body, bundle or stake snapshot failed every backup
+
+**Found by** a reviewing tester, a model.
+
+**How it showed.** After one flipped bit, each download of `/v1/admin/backup` was aborted. Once a compaction had dropped the
+object, backups succeeded and lacked it without a word.
+
+**Cause.** Only a query or pruning requested a damaged block. A backup and a compaction know the key of an object, but not its height.
+
+**Fix.** Both store a marker for the object. A pass over the retained manifests finds the blocks that need it, and the node requests
+those until they arrive. A backup waits for each, and appends the repaired object. If a block does not arrive, the backup is refused,
+or with `allow_incomplete=true` it carries the marker, so that `restore` names the block and the restored node fetches it.
+
+A stake snapshot in use is written again from memory. An older one is omitted, because no peer serves it.
+
+Adding the block to the backfill's range was rejected: the backfill is sequential, so a block that every peer has pruned would stop it.
+
+**Cost.** While a marked block is missing, the node reads its retained manifests every five minutes. A backup pauses for up to 20 s per damaged block.
+
+**Tests.** `crates/surge-storage/src/tests/backup_damage.rs`.
