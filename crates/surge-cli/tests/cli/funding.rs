@@ -111,6 +111,43 @@ fn an_output_whose_asset_would_overflow_the_change_is_skipped() {
 }
 
 #[test]
+fn a_payment_spends_inputs_whose_asset_sum_exceeds_64_bits_if_it_needs_them() {
+    let asset = create_asset(1, 1);
+    let values = [(100, 5), (50, u64::MAX), (20, u64::MAX)]
+        .map(|(ada, quantity)| Value::from_coin(ada * ADA).with_asset(asset.clone(), quantity));
+    for (options, input_count) in [
+        (format!("--lovelace 5000000 --asset {asset}=10"), 2),
+        ("--lovelace 155000000".into(), 3),
+    ] {
+        let transaction = capture_payment(&StubWallet::new(), &values, &options);
+        assert_eq!(transaction.inputs().len(), input_count);
+        let sum_values = |values: Vec<Value>| {
+            let quantities = values
+                .iter()
+                .map(|value| u128::from(value.get_quantity(&asset)));
+            (
+                values.iter().map(|value| value.coin).sum::<u64>(),
+                quantities.sum::<u128>(),
+            )
+        };
+        let (indexes, outputs) = (list_input_indexes(&transaction), list_outputs(&transaction));
+        let consumed = indexes
+            .iter()
+            .map(|index| values[usize::from(*index)].clone());
+        let produced =
+            (outputs.iter().map(Output::value)).chain([Value::from_coin(transaction.fee())]);
+        assert_eq!(
+            sum_values(consumed.collect()),
+            sum_values(produced.collect())
+        );
+        let parameters = surge_ledger::LedgerParameters::default();
+        assert!(
+            (outputs.iter()).all(|output| output.coin() >= parameters.compute_min_coin(output))
+        );
+    }
+}
+
+#[test]
 fn a_repeated_asset_option_pays_the_sum() {
     let asset = create_asset(1, 1);
     let values = [Value::from_coin(100 * ADA).with_asset(asset.clone(), 100)];

@@ -208,9 +208,16 @@ impl TransactionBuilder {
         if self.inputs.is_empty() {
             return Err(BuildError::NoInputs);
         }
-        let (consumed, mut produced) = self.sum_values().ok_or(BuildError::Overflow)?;
+        let (consumed, excess_values, mut produced) =
+            self.sum_values().ok_or(BuildError::Overflow)?;
         let mut change = subtract_assets(&consumed, &produced)?;
-        for output in change::split_off_outputs(&mut change, change_address, parameters) {
+        let excess_outputs = (excess_values.into_iter())
+            .flat_map(|value| change::create_asset_outputs(value, change_address, parameters));
+        for output in excess_outputs.chain(change::split_off_outputs(
+            &mut change,
+            change_address,
+            parameters,
+        )) {
             produced.coin = produced.coin.saturating_add(output.coin());
             self.outputs.push(output);
         }
@@ -276,8 +283,9 @@ impl TransactionBuilder {
             .saturating_add(parameters.compute_execution_fee(units.unwrap_or_default()))
     }
 
-    /// Returns what the transaction consumes and what it produces, without fee and change.
-    fn sum_values(&self) -> Option<(Value, Value)> {
+    /// Returns what the transaction consumes, as [`change::sum_with_excess`] does, and what it produces
+    /// without fee and change.
+    fn sum_values(&self) -> Option<(Value, Vec<Value>, Value)> {
         let mut consumed: Vec<_> = self.inputs.values().map(Output::value).collect();
         let mut produced: Vec<_> = self.outputs.iter().map(Output::value).collect();
         produced.push(Value::from_coin(self.implicit_deposit));
@@ -303,8 +311,11 @@ impl TransactionBuilder {
                 _ => {}
             }
         }
-        let sum = |values: Vec<Value>| values.iter().try_fold(Value::default(), Value::checked_add);
-        sum(consumed).zip(sum(produced))
+        let (consumed, excess_values) = change::sum_with_excess(consumed)?;
+        let produced = produced
+            .iter()
+            .try_fold(Value::default(), Value::checked_add)?;
+        Some((consumed, excess_values, produced))
     }
 }
 

@@ -151,17 +151,23 @@ impl InputSelector<'_> {
             let allowed = candidates
                 .iter()
                 .filter(|candidate| candidate.side_effect <= limit);
-            result = result.or_else(|_| self.select_inputs(builder.clone(), allowed.collect()));
+            for allows_excess in [false, true] {
+                result = result.or_else(|_| {
+                    self.select_inputs(builder.clone(), allowed.clone().collect(), allows_excess)
+                });
+            }
         }
         result
     }
 
     /// Adds `candidates` as inputs until the transaction balances: each time the output that holds
-    /// the most of what is still missing, per byte that it adds.
+    /// the most of what is still missing, per byte that it adds. Only with `allows_excess` may the sum of
+    /// an asset exceed 64 bits, which binds lovelace in further change outputs.
     fn select_inputs(
         &self,
         mut builder: TransactionBuilder,
         mut candidates: Vec<&Candidate>,
+        allows_excess: bool,
     ) -> Result<FundedTransaction, BuildError> {
         let (mut inputs, mut total) = (Vec::new(), Value::default());
         loop {
@@ -181,8 +187,9 @@ impl InputSelector<'_> {
             };
             let input = candidates.swap_remove(index);
             // Anyone can send the wallet assets whose sum exceeds 64 bits.
-            if let Some(sum) = total.clone().checked_add(&input.output.value()) {
-                total = sum;
+            let sum = total.clone().checked_add(&input.output.value());
+            if sum.is_some() || allows_excess {
+                total = sum.unwrap_or(total);
                 builder = builder.add_input(input.reference, &input.output);
                 inputs.push(input.clone());
             }
