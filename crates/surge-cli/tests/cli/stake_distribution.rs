@@ -14,6 +14,15 @@ fn start_node(
     other_active_stake: u64,
     other_live_stake: Option<u64>,
 ) -> String {
+    start_node_with_next_stake(wallet, other_active_stake, 1, other_live_stake)
+}
+
+fn start_node_with_next_stake(
+    wallet: &StubWallet,
+    other_active_stake: u64,
+    other_next_stake: u64,
+    other_live_stake: Option<u64>,
+) -> String {
     let workspace = &wallet.workspace;
     let keys = surge_node::read_keys(&workspace.get_path("pool/keys.json")).unwrap();
     let public_keys = workspace.read_json("pool/pool.json");
@@ -29,8 +38,13 @@ fn start_node(
         ])
     };
     let live = other_live_stake.map_or(json!([]), list_pools);
-    let distribution =
-        json!({"epoch": 0, "nonce": nonce, "active": list_pools(other_active_stake), "live": live});
+    let distribution = json!({
+        "epoch": 0,
+        "nonce": nonce,
+        "active": list_pools(other_active_stake),
+        "next": list_pools(other_next_stake),
+        "live": live,
+    });
     let voting_key = keys.pool.unwrap().voting_keys[0].public_key();
     let seats = json!([{"pool_id": id, "stake": 4, "voting_key": voting_key}]);
     let genesis: surge_consensus::Genesis =
@@ -83,6 +97,17 @@ fn a_joint_endorsement_needs_a_quorum_of_both_active_and_live_stake() {
         let url = start_node(&wallet, active_stake, Some(live_stake));
         let arguments = "pool endorse-version --version 3 --epoch 2 pool/keys.json";
         wallet.run_command(&url, arguments, expected_code);
+    }
+}
+
+#[test]
+fn a_joint_endorsement_needs_a_quorum_in_the_epoch_that_counts_it() {
+    let wallet = StubWallet::new();
+    wallet.create_pool();
+    let url = start_node_with_next_stake(&wallet, 1, 2, Some(1));
+    for (epoch, expected_code) in [(2, 2), (3, 0)] {
+        let arguments = format!("pool endorse-version --version 3 --epoch {epoch} pool/keys.json");
+        wallet.run_command(&url, &arguments, expected_code);
     }
 }
 

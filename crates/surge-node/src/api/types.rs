@@ -383,6 +383,8 @@ pub struct StakeReport {
     pub nonce: Hash32,
     /// The pools that forge and vote in `epoch`, including those that retired at its start.
     pub active: Vec<PoolShare>,
+    /// Those of the next epoch, which count the endorsements for the epoch after it.
+    pub next: Vec<PoolShare>,
     /// The pools that the next snapshot would record.
     pub live: Vec<PoolShare>,
 }

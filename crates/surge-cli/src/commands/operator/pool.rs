@@ -369,7 +369,7 @@ async fn endorse_jointly(
         .iter()
         .map(|path| read_json(path))
         .collect::<Result<_, _>>()?;
-    check_quorum(&nodes, wallet).await?;
+    check_quorum(&nodes, epoch, wallet).await?;
     // The metadatum takes effect only beside a stake action. These two cancel out.
     let stake_key = ed25519::SecretKey::from_seed(&rand::random());
     let credential = Credential::Key(stake_key.public_key().hash());
@@ -393,13 +393,17 @@ async fn endorse_jointly(
 }
 
 /// The ledger ignores a joint endorsement without a quorum of live stake, and it activates nothing
-/// without one of active stake. This reports either beforehand.
-async fn check_quorum(nodes: &[NodeKeys], wallet: &Wallet) -> Result<()> {
+/// without one of active stake in the epoch before `epoch`. This reports either beforehand.
+async fn check_quorum(nodes: &[NodeKeys], epoch: Epoch, wallet: &Wallet) -> Result<()> {
     let stake: StakeReport = wallet.api.get_json("/v1/stake").await?;
     let node_keys = Vec::from_iter(nodes.iter().map(|node| Some(node.node_key.public_key())));
     let signers = (stake.live.iter()).filter(|pool| node_keys.contains(&pool.node_key));
     let pool_ids = Vec::from_iter(signers.map(|pool| pool.id));
-    for (kind, pools) in [("active", &stake.active), ("live", &stake.live)] {
+    let mut distributions = vec![("active", &stake.active), ("live", &stake.live)];
+    if epoch.checked_sub(stake.epoch) == Some(2) {
+        distributions.push(("the next epoch's active", &stake.next));
+    }
+    for (kind, pools) in distributions {
         let signers = pools.iter().filter(|pool| pool_ids.contains(&pool.id));
         let signer_stake: u128 = signers.map(|pool| u128::from(pool.stake)).sum();
         let total_stake: u128 = pools.iter().map(|pool| u128::from(pool.stake)).sum();

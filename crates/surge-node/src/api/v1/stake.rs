@@ -16,10 +16,16 @@ pub async fn get_stake(State(state): SharedState) -> ApiResult<Json<StakeReport>
     let create_report = |chain: &Chain| {
         let live = chain.get_current_ledger()?.get_pool_stakes();
         let context = chain.state.get_epoch_context()?;
+        let (praos, config) = (&chain.view.tip().praos, &chain.state.config);
+        let next_slot = (context.epoch + 1) * config.consensus.epoch_length_slots;
+        // Until an epoch has a block, the snapshot for the next one is yet to be taken.
+        let next = (praos.get_epoch_context(config, next_slot))
+            .filter(|next| next.snapshot_index > context.snapshot_index);
         Ok(Json(StakeReport {
             epoch: context.epoch,
             nonce: context.nonce,
             active: list_shares(context.stake.pools()),
+            next: list_shares(next.as_ref().map_or(&live, |next| next.stake.pools())),
             live: list_shares(&live),
         }))
     };
