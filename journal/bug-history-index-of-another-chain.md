@@ -23,8 +23,12 @@ this bug has already spoiled is thus repaired; if the truncation then lacks the 
 
 Of a pruned block, the store still has the unspent outputs and their locations. The comparison looks for the address postings of up
 to 64 transactions of each. If a pruned block differs, the index continues at the confirmed block. It keeps answering for the blocks
-below the wrong one, and deletes none that is pruned. A wrong block with the right count stays undetected if all its outputs are
-spent, because the store then has nothing to compare, or if the sampled transactions are the same on both chains.
+below the wrong one, and deletes none that is pruned. The bodies and bundles that remain below the pruned height are compared in full
+(`a_wrong_pruned_block_without_unspent_outputs_is_detected_by_its_body`).
+
+A wrong block with the right count and without stored bytes stays undetected if the sampled transactions are the same on both chains, or if all its
+outputs are spent. No check can close the second case: the store then has only ids and spent references, and the index only hashes of
+addresses and assets, and sums that the store lacks. `a_wrong_pruned_block_without_bytes_or_unspent_outputs_is_detected` is the expected failure.
 
 Taking both scans of a backup at one instant was not enough: it helps neither existing backups nor a surviving directory.
 

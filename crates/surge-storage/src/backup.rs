@@ -26,6 +26,7 @@ use crate::reader::{Reader, require};
 use crate::recovery::Opener;
 use crate::runs::{Entry, RunList};
 use crate::schema::Tables;
+use crate::spenders::rebuild_spends;
 use crate::{Database, HistoryIndex};
 
 /// Most entries of a run in a frame. An entry has at most 64 kB.
@@ -194,6 +195,7 @@ pub fn restore_backup(
         let (writer, RecoveredState { confirmed, .. }) = opener.load_store(store_path)?;
         if !has_checksum {
             check_block_index(&writer.create_reader(), &writer.outputs.get_version())?;
+            rebuild_spends(&writer)?;
         }
         let is_intact = confirmed.ledger.verify_outputs();
         require(

@@ -28,10 +28,7 @@ impl Reader {
     }
 
     /// Returns the index and the bytes of each transaction of `block` whose objects are intact.
-    pub(crate) fn read_stored_transactions(
-        &self,
-        block: &ConfirmedBlock,
-    ) -> Result<Vec<(u32, Bytes)>> {
+    pub fn read_stored_transactions(&self, block: &ConfirmedBlock) -> Result<Vec<(u32, Bytes)>> {
         let (mut encodings, mut eb_end_index) = (Vec::new(), 0);
         for eb in &block.endorser_blocks {
             let mut index = eb_end_index;

@@ -17,6 +17,7 @@ use surge_protocol::TransactionLocation;
 use crate::Reader;
 use crate::error::Result;
 use crate::schema::{BlockRecord, Prefix, Tables};
+use crate::writer::Writer;
 
 const HEIGHTS_PER_RANGE: Height = if cfg!(test) { 2 } else { 64 };
 
@@ -76,6 +77,25 @@ pub fn index_spends<'a>(
             codec::encode(&spends),
         );
     }
+}
+
+/// Indexes the spends of the confirmed blocks again, as far as the store has their objects.
+pub fn rebuild_spends(writer: &Writer) -> Result<()> {
+    let tables = &writer.tables;
+    for height in 1..=writer.confirmed_height {
+        // One reader for all blocks would keep every flushed write buffer in memory.
+        let reader = writer.create_reader();
+        let block = reader.require_block(height)?.block;
+        let inputs =
+            reader.map_transactions(&block, |transaction| transaction.inputs().to_vec())?;
+        let spends = (inputs.iter().flatten().enumerate())
+            .flat_map(|(index, inputs)| inputs.iter().map(move |input| (input, index)));
+        let mut batch = tables.engine.batch();
+        index_spends(&mut batch, tables, height, spends);
+        batch.commit()?;
+        tables.engine.maintain_keyspace(&tables.spenders)?;
+    }
+    tables.engine.sync_journal()
 }
 
 impl Reader {

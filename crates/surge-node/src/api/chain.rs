@@ -367,9 +367,8 @@ impl<'a> Chain<'a> {
                 None => self.require_evidence()?,
             }
         }
-        let height = self
-            .locate_transaction(&id)?
-            .map_or(0, |location| location.height);
+        let location = self.locate_transaction(&id)?;
+        let height = location.map_or(0, |location| location.height);
         let mut confirmed = self.store.find_spenders(&id, height, confirmed_count)?;
         // The store may be ahead of the view, whose unconfirmed blocks have been searched already.
         confirmed.retain(|(_, location)| location.height <= self.view.confirmed.height);
@@ -377,6 +376,12 @@ impl<'a> Chain<'a> {
         if confirmed.len() < confirmed_count {
             self.require_complete_index()?;
             self.require_evidence()?;
+            // A backup of an earlier release may lack a spend of a pruned block.
+            if location.is_some() || self.state.genesis.iter_outputs(id).next().is_some() {
+                return Err(ApiError::unavailable(format!(
+                    "this node lacks the spender of an output of transaction {id}"
+                )));
+            }
         }
         for block_spends in confirmed.chunk_by(|left, right| left.1.height == right.1.height) {
             let ids = self.get_transaction_ids(block_spends[0].1.height)?;

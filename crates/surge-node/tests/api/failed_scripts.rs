@@ -254,7 +254,7 @@ async fn a_pruned_failed_script_without_outputs_is_never_confirmed() {
 }
 
 /// Also deletes the bodies, which pruning keeps for two epochs.
-async fn prune_all_objects(fixture: &mut Fixture) {
+pub async fn prune_all_objects(fixture: &mut Fixture) {
     let content = BlockContent {
         min_slot: 2 * fixture.network.config.consensus.epoch_length_slots,
         ..Default::default()

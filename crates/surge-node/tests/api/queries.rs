@@ -347,3 +347,23 @@ async fn the_current_slot_follows_the_state_machine_instead_of_the_wall_clock() 
         .unwrap();
     assert!((slot..slot + 1_000).contains(&actual), "{actual}");
 }
+
+#[tokio::test]
+async fn a_spent_output_whose_spend_the_store_lacks_does_not_read_as_unspent() {
+    let mut fixture = Fixture::start().await;
+    let payment = fixture.network.create_payment(0);
+    fixture.include_transactions(&[&payment]);
+    fixture.confirm_blocks(1);
+    let path = format!("/api/v0/txs/{}/utxos", payment.inputs()[0].transaction_id);
+    assert_eq!(fixture.get_status_code(&path).await, 200);
+    fixture.database.close();
+    {
+        let path = fixture._directory.path().join("store/tables");
+        let engine = fjall::Database::builder(path).open().unwrap();
+        let spenders = engine.keyspace("spenders", Default::default).unwrap();
+        for entry in spenders.prefix([0]) {
+            spenders.remove(entry.key().unwrap()).unwrap();
+        }
+    }
+    assert_eq!(fixture.restart().await.get_status_code(&path).await, 503);
+}

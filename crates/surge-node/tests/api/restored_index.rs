@@ -281,3 +281,45 @@ async fn a_wrong_pruned_block_in_an_index_without_hashes_keeps_the_history_below
         410
     );
 }
+
+/// Asserts that a foreign index does not hide a pruned payment whose output a later block spends.
+async fn check_foreign_block_without_unspent_outputs(deletes_bodies: bool) {
+    let mut fixture = Fixture::start_with_admin_token().await;
+    let (payment, address) = (
+        fixture.network.create_payment(0),
+        fixture.network.wallet_address.clone(),
+    );
+    fixture.include_transactions(&[&payment]);
+    match deletes_bodies {
+        true => super::failed_scripts::prune_all_objects(&mut fixture).await,
+        false => fixture.prune_all_blocks().await,
+    }
+    fixture.include_transactions(&[&fixture.network.create_child(&payment)]);
+    fixture.confirm_blocks(1);
+    fixture.database.prune_history(0).unwrap();
+    let fixture = fixture.restart_with_foreign_index().await;
+    let path = format!("/api/v0/addresses/{address}/transactions?from=1&to=1");
+    let wait_for_index = async { while fixture.get_status_code(&path).await == 503 {} };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_index)
+        .await
+        .unwrap();
+    let response = send_request(fixture.begin_request(Method::GET, &path)).await;
+    assert_ne!(
+        response,
+        (200, json!([])),
+        "the history omits a confirmed transaction"
+    );
+}
+
+#[tokio::test]
+async fn a_wrong_pruned_block_without_unspent_outputs_is_detected_by_its_body() {
+    check_foreign_block_without_unspent_outputs(false).await;
+}
+
+mod known_issues {
+    #[tokio::test]
+    #[should_panic(expected = "the history omits a confirmed transaction")]
+    async fn a_wrong_pruned_block_without_bytes_or_unspent_outputs_is_detected() {
+        super::check_foreign_block_without_unspent_outputs(true).await;
+    }
+}

@@ -269,18 +269,8 @@ fn backup_that_lacks_or_repeats_a_frame_is_refused() {
     fixture.confirm_transactions(0, &payments[..1]);
     fixture.write_durably(&[create_admission(&payments[1], AdmissionStatus::Pending)]);
     fixture.wait_for_outputs();
-    let mut backup = Vec::new();
-    fixture
-        .database
-        .write_backup(&mut backup, || Ok(None))
-        .unwrap();
-    let (mut frames, mut rest) = (Vec::new(), &backup[..]);
-    while let Some(length) = rest.first_chunk() {
-        frames.push(
-            rest.split_off(..16 + u64::from_be_bytes(*length) as usize)
-                .unwrap(),
-        );
-    }
+    let backup = legacy_backup::write_frames(&fixture);
+    let mut frames = Vec::from_iter(backup.iter().map(Vec::as_slice));
     let is_refused = |frames: &[&[u8]]| {
         let directory = TempDir::new().unwrap();
         let result = restore_backup(
@@ -312,8 +302,7 @@ fn backup_that_lacks_or_repeats_a_frame_is_refused() {
         find_frame(&crate::schema::Prefix::BlockHeight.join(fixture.tip.hash)),
         frames.iter().position(is_location_frame).unwrap(),
     ];
-    let mut end = Vec::new();
-    crate::frame::write_frame(&mut end, &(2, [(); 0])).unwrap();
+    let end = legacy_backup::create_legacy_end_frame();
     *frames.last_mut().unwrap() = &end;
     assert!(!is_refused(&frames));
     for index in indexes {

@@ -8,6 +8,7 @@ mod eb_files;
 mod history;
 mod indexes;
 mod journals;
+mod legacy_backup;
 mod maintenance;
 mod outputs;
 mod records;

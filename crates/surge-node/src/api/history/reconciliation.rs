@@ -9,6 +9,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use itertools::Itertools;
 use surge_consensus::{AppliedBlock, Height};
+use surge_ledger::restore_transaction;
 use surge_storage::{HistoryIndex, StorageError};
 
 use super::{Indexer, Term, hash_transaction_terms};
@@ -81,23 +82,24 @@ impl Indexer {
     }
 
     /// Returns whether the index has every term of the outputs and contents of the block at `height`.
-    /// An unreadable block passes, like a pruned one: it is no evidence against the index.
+    /// A deleted or unreadable transaction is no evidence against the index.
     fn has_postings(&self, chain: &Chain, index: &HistoryIndex, height: Height) -> ApiResult<bool> {
+        let block = chain.get_block(height)?.block;
+        let encodings = (chain.store.read_stored_transactions(&block)).unwrap_or_else(|error| {
+            tracing::warn!(height, %error, "comparing an unreadable block with the history index by its transaction count only");
+            Vec::new()
+        });
+        if encodings.is_empty() {
+            return Ok(true);
+        }
         let postings = index
             .get_block_postings(height)
             .map_err(|error| self.report_failure(error))?;
-        let Ok(transactions) = chain.decode_block_transactions(&chain.get_block(height)?) else {
-            tracing::warn!(
-                height,
-                "comparing an unreadable block with the history index by its transaction count only"
-            );
-            return Ok(true);
-        };
-        Ok(transactions
+        Ok(encodings
             .iter()
-            .zip(0..)
+            .filter_map(|(index, bytes)| Some((restore_transaction(bytes).ok()?, *index)))
             .all(|(transaction, transaction_index)| {
-                hash_transaction_terms(transaction, &[])
+                hash_transaction_terms(&transaction, &[])
                     .into_iter()
                     .all(|term| {
                         postings
@@ -128,7 +130,7 @@ impl Indexer {
             let expected = u128::from(chain.get_block(height)?.block.transaction_count);
             let is_match = chain.gap.contains(height)
                 || (count.checked_sub(previous_count) == Some(expected)
-                    && (height <= pruned_height || self.has_postings(chain, index, height)?));
+                    && self.has_postings(chain, index, height)?);
             if !is_match {
                 wrong_height = Some(height);
                 break;
