@@ -8,11 +8,15 @@ use std::{
 };
 
 use minicbor::{CborLen, Decode, Encode};
-use surge_consensus::StakeDistribution;
+use surge_consensus::{StakeDistribution, Timestamp};
 use surge_crypto::ed25519;
 use surge_ledger::{Coin, ProtocolVersion};
 
-use super::{MempoolMessage, fees::FeeLevel, lane::TARGET_WAIT};
+use super::{
+    MempoolMessage,
+    fees::FeeLevel,
+    lane::{MAX_OUTAGE, TARGET_WAIT},
+};
 use crate::{Effects, PeerId, PeerInfo, Priority};
 
 /// Number of dialed peers with stake from which inbound peers are not needed for a sample.
@@ -71,8 +75,8 @@ pub(super) struct WaitReports {
     /// Cached, because each submission reads them.
     median_drain_wait: Duration,
     is_quorum_slow: bool,
-    /// Whether the peers that report a shortage are pools with over a quarter of all stake.
-    has_slow_stake: bool,
+    /// Since when the peers that report a shortage are pools with over a quarter of all stake.
+    slow_stake_start_time: Option<Timestamp>,
     median_ordinary_level: FeeLevel,
     median_floor_surplus: Coin,
     /// The peers whose version sends reports.
@@ -107,13 +111,14 @@ impl WaitReports {
     }
 
     /// Sums the stake of the slow peers. Relays do not count, so that no stake counts twice.
-    pub fn update_slow_stake(&mut self, stake: &StakeDistribution) {
+    pub fn update_slow_stake(&mut self, stake: &StakeDistribution, now: Timestamp) {
         let slow_peers = self.peers.values().filter(|state| state.report.is_slow);
         let identities = BTreeSet::from_iter(slow_peers.filter_map(|state| state.identity));
         let pools = identities
             .iter()
             .filter_map(|identity| stake.find_by_node_key(identity));
-        self.has_slow_stake = pools.map(|pool| pool.stake).sum::<Coin>() > stake.total_stake() / 4;
+        let is_slow = pools.map(|pool| pool.stake).sum::<Coin>() > stake.total_stake() / 4;
+        self.slow_stake_start_time = is_slow.then(|| self.slow_stake_start_time.unwrap_or(now));
     }
 
     /// Sets this node's waits, and reports a change to its peers.
@@ -134,8 +139,11 @@ impl WaitReports {
         let sample_count = self.count_dialed_peers(|_| true);
         let slow_count = self.count_dialed_peers(|report| report.is_slow) + usize::from(is_slow);
         let witness_count = self.count_dialed_peers(|report| report.has_slow_peers);
+        // Admission bridges a shorter shortage of those pools, as it would their outage.
+        let has_slow_stake =
+            (self.slow_stake_start_time).is_some_and(|time| time + MAX_OUTAGE <= effects.now);
         self.is_quorum_slow =
-            is_slow || self.has_slow_stake || witness_count >= sample_count.div_ceil(2).max(2);
+            is_slow || has_slow_stake || witness_count >= sample_count.div_ceil(2).max(2);
         let report = WaitReport {
             is_slow,
             has_slow_peers: 4 * slow_count > sample_count + 1,
@@ -259,15 +267,19 @@ mod tests {
                     ..WaitReport::default()
                 },
             );
-            reports.update_slow_stake(&network.genesis_block.praos.context().stake);
-            reports.set_own_load(
-                &mut effects,
-                HostLoad::default(),
-                Duration::ZERO,
-                level,
-                level,
-            );
-            assert_eq!(reports.is_quorum_slow(), expected, "after peer {peer}");
+            for (delay, expected) in [(Duration::ZERO, false), (MAX_OUTAGE, expected)] {
+                effects.now = effects.now + delay;
+                reports
+                    .update_slow_stake(&network.genesis_block.praos.context().stake, effects.now);
+                reports.set_own_load(
+                    &mut effects,
+                    HostLoad::default(),
+                    Duration::ZERO,
+                    level,
+                    level,
+                );
+                assert_eq!(reports.is_quorum_slow(), expected, "after peer {peer}");
+            }
         }
     }
 }

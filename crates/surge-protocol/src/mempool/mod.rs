@@ -357,7 +357,7 @@ impl Mempool {
                 .estimate_selection_cost(self.flow.lane.backlog().unselected_bytes);
             load.job_wait += selection_cost.mul_f64(effects.jobs.get_slowdown() - 1.0);
             (effects.jobs).update_shortage(effects.now, load.job_wait, lane::MAX_OUTAGE);
-            (self.flow.lane.waits).update_slow_stake(&self.views.get_context().stake);
+            (self.flow.lane.waits).update_slow_stake(&self.views.get_context().stake, effects.now);
             self.flow.report_load(effects, load, sizes);
             self.flow.lane.set_backlog(self.pool.measure_backlog(
                 effects.now,

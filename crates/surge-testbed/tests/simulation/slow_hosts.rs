@@ -1,6 +1,9 @@
 //! Small forms of `scenarios/slow`.
 
-use crate::run::{Run, describe_fault, describe_surge};
+use crate::{
+    run::{Run, describe_fault, describe_surge},
+    slow_links::iter_runs,
+};
 
 pub const TX_PER_S: f64 = 150.0;
 
@@ -38,6 +41,26 @@ fn half_of_the_needed_cpu_lands_30_percent_of_the_load() {
         assert!(report.load.refused_count > 0, "{report}");
         assert!(report.chain.execution_lag_s.p99.unwrap() <= 5.0, "{report}");
         assert!(run.count_confirmations(11, 60..120) > 0);
+    }
+}
+
+#[test]
+fn other_nodes_admit_their_load_during_a_short_cpu_shortage_of_a_third_of_the_stake() {
+    let text = "
+        [chain]
+        confirmation_depth = 3
+        [network]
+        node_count = 6
+        [load]
+        trader_count = 10000
+        phases = [{ duration_s = 70, tx_per_s = 300, entry_nodes = [0, 1, 2, 3] }]
+    "
+    .to_owned()
+        + &describe_fault("slow_cpu", 4..6, 10..40)
+        + "core_count = 0.02";
+    for (violations, report) in iter_runs(&text, 3, |_| {}) {
+        assert_eq!(violations, []);
+        assert_eq!(report.load.refused_count, 0);
     }
 }
 
