@@ -5,7 +5,7 @@ import json
 import subprocess
 import sys
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -57,6 +57,7 @@ def start_audit(
     has_slow_links: bool,
     devnet_options: Sequence[str] = (),
     has_mixed_load: bool = False,
+    create_devnet: Callable[[Path, Path, Sequence[str]], None] | None = None,
 ) -> Iterator[Audit]:
     """Run a new devnet under the load of checking clients."""
     directory.mkdir()
@@ -64,6 +65,8 @@ def start_audit(
     options = list(devnet_options)
     if has_slow_links:
         options += ["--link-mbit-s", str(SLOW_LINK_MBIT_S)]
+    if create_devnet:
+        create_devnet(binary, directory / "devnet", options)
     with (
         history.file,
         start_devnet(binary, directory / "devnet", options) as (nodes, faucet),

@@ -1,30 +1,56 @@
 """Upgrades a loaded devnet of an earlier release node by node, and checks every answer."""
 
 import argparse
+import json
 import shutil
 import signal
 import subprocess
 import sys
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
-from devnet import wait_until
+from devnet import Node, wait_until
 from mixed_load import get_cost_model
 from phases import CONVERGENCE_TIMEOUT_S, Audit
-from run import report_violations, start_audit
+from run import report_violations, start_audit, start_devnet
 from wallet import Wallet
 
 EPOCH_LENGTH_SLOTS = 240
 ACTIVATION_TIMEOUT_S = 300
 RESTART_INTERVAL_S = 8
-# The newest version that a devnet, which has no cold keys, can endorse.
-PROTOCOL_VERSION = 3
+# The newest version that node keys can endorse.
+JOINT_PROTOCOL_VERSION = 3
+LATEST_PROTOCOL_VERSION = 4
+
+
+def create_devnet(binary: Path, directory: Path, options: Sequence[str]) -> None:
+    """Create a devnet without blocks, whose pools have their cold keys in `pool-INDEX`."""
+    with start_devnet(binary, directory, options) as (nodes, _):
+        genesis_file = directory / "genesis.json"
+        genesis = json.loads(genesis_file.read_text())
+    for node, pool in zip(nodes, genesis["ledger"]["pools"], strict=True):
+        pool_directory = directory / f"pool-{node.index}"
+        subprocess.run([binary, "pool", "create", "--dir", pool_directory], check=True)
+        public_keys = json.loads((pool_directory / "pool.json").read_text())
+        pool.update({name: public_keys[name] for name in pool.keys() & public_keys.keys()})
+        config = node.config_file.read_text()
+        shutil.rmtree(node.config_file.parent)
+        node.config_file.parent.mkdir()
+        node.config_file.write_text(config)
+        shutil.copy(pool_directory / "keys.json", node.config_file.parent)
+    genesis_file.write_text(json.dumps(genesis | {"start_time_s": int(time.time())}))
+
+
+def get_protocol_version(node: Node) -> int | None:
+    code, parameters = node.send_request("/v1/parameters")
+    return parameters.get("protocol_version", 1) if code == 200 else None
 
 
 def confirm_forfeiture(audit: Audit) -> str | None:
     """Return the id of a transaction whose script has failed, if the chain runs Plutus."""
     node = audit.nodes[0]
-    if node.send_request("/v1/parameters")[1].get("protocol_version", 1) == 1:
+    if get_protocol_version(node) == 1:
         return None
     wallet = Wallet(audit.faucet.key, get_cost_model(node))
     forfeiture = wallet.sign_transaction("forfeiture", audit.funds.pop())
@@ -54,24 +80,36 @@ def restart_nodes(audit: Audit, binary: Path) -> None:
             audit.check_confirmation()
 
 
-def activate_version(audit: Audit, binary: Path) -> None:
+def activate_version(audit: Audit, binary: Path, version: int, commands: list[list[str]]) -> None:
+    """Run each `surge pool` command of `commands`, and wait until every node has `version`."""
     node = audit.nodes[0]
-    if node.send_request("/v1/parameters")[1].get("protocol_version", 1) >= PROTOCOL_VERSION:
+    if get_protocol_version(node) == version:
         return
-    directory = node.config_file.parent.parent
     epoch = node.send_request("/v1/status")[1]["epoch"] + 3
-    command = [str(binary), "pool", "endorse-version", f"--version={PROTOCOL_VERSION}"]
-    command += [f"--epoch={epoch}", f"--api-url=http://{node.address}"]
-    command += [f"--payment-key={directory / 'faucet.skey'}"]
-    command += [str(node.config_file.with_name("keys.json")) for node in audit.nodes]
-    subprocess.run(command, check=True)
+    options = [f"--epoch={epoch}", f"--api-url=http://{node.address}"]
+    options += [f"--payment-key={node.config_file.parent.with_name('faucet.skey')}"]
+    processes = [subprocess.Popen([binary, "pool", *command, *options]) for command in commands]
+    exit_codes = [process.wait() for process in processes]
+    audit.history.check_claim(not any(exit_codes), "every endorsement lands", exit_codes)
 
     def has_activated() -> bool:
-        answers = [node.send_request("/v1/parameters")[1] or {} for node in audit.nodes]
-        return all(answer.get("protocol_version") == PROTOCOL_VERSION for answer in answers)
+        return all(get_protocol_version(node) == version for node in audit.nodes)
 
     is_active = wait_until(has_activated, ACTIVATION_TIMEOUT_S, 1)
-    audit.history.check_claim(is_active, "every node activates the version")
+    audit.history.check_claim(is_active, "every node activates the version", version)
+
+
+def endorse_with_node_keys(audit: Audit, binary: Path) -> None:
+    command = ["endorse-version", f"--version={JOINT_PROTOCOL_VERSION}"]
+    command += [str(node.config_file.with_name("keys.json")) for node in audit.nodes]
+    activate_version(audit, binary, JOINT_PROTOCOL_VERSION, [command])
+
+
+def endorse_with_cold_keys(audit: Audit, binary: Path) -> None:
+    change = f"protocol_version={LATEST_PROTOCOL_VERSION}"
+    directories = [node.config_file.parent.with_name(f"pool-{node.index}") for node in audit.nodes]
+    commands = [["endorse", f"--dir={directory}", change] for directory in directories]
+    activate_version(audit, binary, LATEST_PROTOCOL_VERSION, commands)
 
 
 def replay_history(audit: Audit, _binary: Path) -> None:
@@ -91,10 +129,11 @@ def main() -> int:
     parser.add_argument("output_directory", type=Path, help="must not exist")
     arguments = parser.parse_args()
     options = [f"--epoch-length-slots={EPOCH_LENGTH_SLOTS}"]
-    old_binary = arguments.old_binary.resolve()
-    with start_audit(old_binary, arguments.output_directory, True, options) as audit:
+    old_binary, directory = arguments.old_binary.resolve(), arguments.output_directory
+    phases = (restart_nodes, endorse_with_node_keys, endorse_with_cold_keys, replay_history)
+    with start_audit(old_binary, directory, True, options, create_devnet=create_devnet) as audit:
         forfeiture_id = confirm_forfeiture(audit)
-        for run_phase in (restart_nodes, activate_version, replay_history):
+        for run_phase in phases:
             audit.history.phase = run_phase.__name__
             print(f"Phase {audit.history.phase}", flush=True)
             run_phase(audit, arguments.new_binary.resolve())
@@ -102,7 +141,7 @@ def main() -> int:
             audit.check_confirmation()
             if forfeiture_id:
                 check_forfeiture(audit, forfeiture_id)
-        for log_file in arguments.output_directory.glob("devnet/*/*.log"):
+        for log_file in directory.glob("devnet/*/*.log"):
             has_ban = "banned a peer" in log_file.read_text()
             audit.history.check_claim(not has_ban, "no node bans another", log_file)
     return report_violations(audit.history)

@@ -28,7 +28,9 @@ that both had one cause was wrong. While the gateway drained its backlog, only w
 
 **Cost.** A saturated node refuses requests and slows its release sooner. Each sent message's length is computed once more.
 
-**What remains.** Any peer can still start a loan. The small form leaves its gateway under a tenth of the uplink, so its wait grows while the attackers keep their fifth, and it ends close to a refusal.
+**What remains.** Any peer can still start a loan. The small form leaves its gateway under a tenth of the uplink, so its wait grows while the attackers keep their fifth, and it refuses transactions after about 400 s.
+A node that catches up cannot prove that, so a smaller share would delay correct relays instead. Two relays share one loan, and miss the 60 s in three of three seeds.
+No fix was tried for either. `peers_without_stake_cannot_make_a_gateway_refuse_a_long_surge` and `two_relays_converge_behind_a_saturated_gateway` are expected to fail.
 
 **Tests.** `peers_without_stake_cannot_make_a_gateway_refuse_the_surge` and `relay_converges_behind_a_saturated_gateway` were expected failures.
 `relay_follows_the_chain_while_its_gateway_drains_the_backlog_of_a_loan` has the longer run.

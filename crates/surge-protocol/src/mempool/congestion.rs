@@ -268,7 +268,7 @@ mod tests {
                 },
             );
             for (delay, expected) in [(Duration::ZERO, false), (MAX_OUTAGE, expected)] {
-                effects.now = effects.now + delay;
+                effects.now += delay;
                 reports
                     .update_slow_stake(&network.genesis_block.praos.context().stake, effects.now);
                 reports.set_own_load(

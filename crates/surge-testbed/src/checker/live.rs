@@ -178,6 +178,7 @@ async fn complete_report(
             hash: block.hash,
             state_hash: block.state_hash,
         },
+        protocol_version: None,
         is_void: block.transaction_count == endorsed_count,
         endorser_blocks,
         transaction_ids: Some(transaction_ids),

@@ -47,6 +47,7 @@ pub fn check_simulated_chain(
             &objects,
             &BlockReport {
                 point,
+                protocol_version: Some(block.protocol_version),
                 is_void: block.void_body.is_some(),
                 endorser_blocks: endorser_blocks.collect(),
                 transaction_ids: None,

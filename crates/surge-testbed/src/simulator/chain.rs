@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use surge_consensus::{AppliedBlock, AppliedEb, BlockBody, Header, ValidatedEb, VoidBody};
+use surge_ledger::ProtocolVersion;
 use surge_node::api::types::BlockObjects;
 use surge_protocol::{Object, ObjectKey};
 
@@ -12,6 +13,7 @@ use super::archive::Archive;
 #[derive(Clone, Debug)]
 pub struct SimulatedBlock {
     pub header: Header,
+    pub protocol_version: ProtocolVersion,
     /// Empty if the signed body is void.
     pub body: BlockBody,
     pub void_body: Option<VoidBody>,
@@ -30,6 +32,7 @@ impl SimulatedBlock {
         });
         Self {
             header,
+            protocol_version: block.praos.context().parameters.protocol_version,
             body: block.body.clone(),
             void_body: block.void_body.clone(),
             endorser_blocks: endorser_blocks.collect(),

@@ -67,15 +67,19 @@ fn paused_pool_converges_although_the_surge_enters_at_all_its_peers() {
     }
 }
 
-/// Without the fault, the gateway refuses none of this load.
 #[test]
 fn peers_without_stake_cannot_make_a_gateway_refuse_the_surge() {
+    check_gateway_beside_downloading_peers(220, SEED_COUNT);
+}
+
+/// Without the fault, the gateway refuses none of this load.
+pub fn check_gateway_beside_downloading_peers(duration_s: u32, seed_count: u64) {
     let text = describe_slow_links(
         2,
         "node_count = 12\nrelay_count = 4\nstake_distribution = \"zipf\"",
-        "duration_s = 220, tx_per_s = 30, size_bytes = 6000, entry_nodes = [7]",
-    ) + &describe_fault("downloading_peers", 8..12, 0..220);
-    for (violations, report) in iter_runs(&text, SEED_COUNT, |_| {}) {
+        &format!("duration_s = {duration_s}, tx_per_s = 30, size_bytes = 6000, entry_nodes = [7]"),
+    ) + &describe_fault("downloading_peers", 8..12, 0..duration_s);
+    for (violations, report) in iter_runs(&text, seed_count, |_| {}) {
         assert_eq!(violations, []);
         assert_eq!(
             report.load.refused_count, 0,
@@ -85,7 +89,7 @@ fn peers_without_stake_cannot_make_a_gateway_refuse_the_surge() {
 }
 
 /// Returns a surge at one gateway, whose relay has no other peer and returns with an empty disk.
-fn describe_relay_behind_gateway(link_mbit_s: u32, duration_s: u32, tx_per_s: u32) -> String {
+pub fn describe_relay_behind_gateway(link_mbit_s: u32, duration_s: u32, tx_per_s: u32) -> String {
     describe_slow_links(
         link_mbit_s,
         "node_count = 9\nrelay_count = 1\nrelay_peers = [5]\nstake_distribution = \"zipf\"",

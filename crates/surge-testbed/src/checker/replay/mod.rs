@@ -28,6 +28,8 @@ use crate::record::{BlockPoint, CommittedBundle, Position, ReplayedBlock, RunRec
 #[derive(Clone)]
 pub(super) struct BlockReport {
     pub point: BlockPoint,
+    /// `None` from the API, which has no version per block. The genesis's is then a lower bound.
+    pub protocol_version: Option<ProtocolVersion>,
     pub is_void: bool,
     pub endorser_blocks: Vec<EbReport>,
     /// `None` if the clients' record holds the reported order instead.
@@ -125,9 +127,10 @@ impl Replay {
                 .first()
                 .is_none_or(|commit| commit.announcement.parent == self.last_commit);
             let applied_count = report.endorser_blocks.len().min(commits.len());
+            let version = (report.protocol_version)
+                .unwrap_or(self.config.initial_parameters.protocol_version);
             // From version 4, the first commit that the node omits must itself fail.
-            if (applied_count > 0
-                || self.config.initial_parameters.protocol_version >= ProtocolVersion::V4)
+            if (applied_count > 0 || version >= ProtocolVersion::V4)
                 && let Some(attempted) = commits.get(..=applied_count)
             {
                 (transactions, _) = self.list_transactions(height, objects, attempted, &[]);

@@ -106,6 +106,7 @@ fn create_block(
             hash: header.hash(),
             state_hash: Hash32::default(),
         },
+        protocol_version: None,
         is_void: false,
         endorser_blocks,
         transaction_ids: transactions
@@ -386,4 +387,18 @@ fn void_block_must_fail_the_replay_and_list_only_the_commits_before_the_failure(
     create_valid_fixture()
         .add_spend(0, |_| {})
         .assert_broken(&[OneOrder], |_, report| report.is_void = true);
+}
+
+#[test]
+fn void_block_must_list_its_valid_commits_after_an_upgrade() {
+    let replay = Fixture::with_version(ProtocolVersion::V3)
+        .add_commit(0, 0, 3)
+        .add_spend(0, |_| {})
+        .replay_chain(|_, report| {
+            report.protocol_version = Some(ProtocolVersion::V4);
+            report.is_void = true;
+            report.endorser_blocks.clear();
+            report.transaction_ids = Some(Vec::new());
+        });
+    assert_eq!(replay.unexplained_void_heights, [2]);
 }

@@ -7,7 +7,10 @@ use crate::{
     fee_war,
     run::describe_fault,
     slow_hosts,
-    slow_links::{describe_slow_links, iter_runs},
+    slow_links::{
+        check_gateway_beside_downloading_peers, describe_relay_behind_gateway, describe_slow_links,
+        iter_runs,
+    },
 };
 
 const SEED_COUNT: u64 = 12;
@@ -27,6 +30,26 @@ fn paused_pool_converges_during_a_surge_with_inline_datums() {
     for (violations, _) in iter_runs(&text, SEED_COUNT, |_| {}) {
         assert_no_violation(&violations, &CONVERGENCE_PROMISES);
     }
+}
+
+#[test]
+#[should_panic(expected = "known violations: [Violation { promise: \"converges\"")]
+fn two_relays_converge_behind_a_saturated_gateway() {
+    let text =
+        describe_relay_behind_gateway(1, 190, 210) + &describe_fault("wipe_disk", 9..10, 10..120);
+    let add_relay = |scenario: &mut Scenario| {
+        scenario.network.node_count += 1;
+        scenario.network.relay_count += 1;
+    };
+    for (violations, _) in iter_runs(&text, SEED_COUNT, add_relay) {
+        assert_no_violation(&violations, &CONVERGENCE_PROMISES);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the gateway refused a part of the surge")]
+fn peers_without_stake_cannot_make_a_gateway_refuse_a_long_surge() {
+    check_gateway_beside_downloading_peers(440, SEED_COUNT);
 }
 
 #[test]
