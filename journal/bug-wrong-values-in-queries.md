@@ -8,7 +8,6 @@
 | A failed transaction listed its body's inputs as reference inputs | After a failure, `reference_inputs` holds all that it leaves unspent | Only its collateral is listed |
 | `/scripts/{hash}/redeemers` listed a failed transaction | The search never tested `is_valid` | It does |
 | On network 1, a genesis pool had a testnet reward address | The ledger stores network 0 for it, and the state hash covers that | The route prints the chain's network id |
-| `active_epoch` was null after a deregistration | The index had only registrations | It has deregistrations too, from this release on |
 
 **Limit.** Of the mints that an earlier release indexed, a query reads at most the first and the newest 999 of an asset.
 Rebuilding the index removes that limit.

@@ -72,7 +72,7 @@ pub use transaction::{
 };
 pub use types::{Coin, Epoch, OutputReference, PoolId, Slot, SlotSchedule, TransactionId};
 pub use value::{AssetId, Value};
-pub use work::Work;
+pub use work::{STEPS_PER_WORK_UNIT, Work};
 pub use write_set::{
     MAX_SEGMENT_TRANSACTION_BYTES, WriteSetError, WriteSetForm, WriteSetSegment, encode_write_set,
     hash_write_set,

@@ -33,7 +33,7 @@ const READ_NATIVE_SCRIPT_BYTE: Work = 60;
 const HASH_COST_MODELS: Work = 10_000;
 
 // Plutus scripts, once per node.
-const STEPS_PER_WORK_UNIT: u64 = 500;
+pub const STEPS_PER_WORK_UNIT: u64 = 500;
 const START_SCRIPT: Work = 25_000;
 const DECODE_SCRIPT_BYTE: Work = 50;
 const CONVERT_CONTEXT_BYTE: Work = 100;

@@ -118,18 +118,25 @@ impl IntoResponse for ApiError {
     }
 }
 
-/// Empties the field `error` of every failure of `/txs/{id}/utxos` but a 404. Lucid reads any other
-/// value there as "no such output", and throws on an empty one.
+/// Edits the failures of the routes whose status code Lucid ignores, so that it throws.
 pub async fn distinguish_failure_from_absence(uri: Uri, mut response: Response) -> Response {
-    let is_affected = uri.path().starts_with("/api/v0/txs/") && uri.path().ends_with("/utxos");
-    if is_affected
-        && response.status() != StatusCode::NOT_FOUND
-        && let Some(mut body) = response.extensions_mut().remove::<ErrorBody>()
-    {
-        body.error.clear();
-        response.headers_mut().remove(header::CONTENT_LENGTH);
-        *response.body_mut() = Json(body).into_response().into_body();
-    }
+    let Some(body) = response.extensions().get::<ErrorBody>() else {
+        return response;
+    };
+    let (field, value) = match Vec::from_iter(uri.path().split('/'))[..] {
+        // Any other value reads as "no such output".
+        ["", "api", "v0", "txs", _, "utxos"] if response.status() != StatusCode::NOT_FOUND => {
+            ("error", "")
+        }
+        // Without a type, an output lacks its script. With this one, Lucid requests the script's
+        // JSON, and throws unless that is a native script.
+        ["", "api", "v0", "scripts", _] => ("type", "timelock"),
+        _ => return response,
+    };
+    let mut body = serde_json::json!(body);
+    body[field] = value.into();
+    response.headers_mut().remove(header::CONTENT_LENGTH);
+    *response.body_mut() = Json(body).into_response().into_body();
     response
 }
 

@@ -339,13 +339,18 @@ pub struct CommitteeSeat {
 }
 
 /// Fees in lovelace. A transaction of `size` bytes should pay the greater of
-/// `min_fee_constant + min_fee_per_byte * size` and `recommended_fee_per_byte * size`.
+/// `min_fee_constant + min_fee_per_byte * size` and `recommended_fee_per_byte * size`. One with
+/// scripts should pay its own minimum fee and `recommended_surplus_per_byte * (size + steps / steps_per_byte)`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Fees {
     pub min_fee_constant: u64,
     pub min_fee_per_byte: u64,
     /// The total fee per byte that currently lands in time.
     pub recommended_fee_per_byte: u64,
+    /// The fee per byte beyond the minimum that currently lands in time.
+    pub recommended_surplus_per_byte: u64,
+    /// The declared script steps that count as one byte.
+    pub steps_per_byte: u64,
 }
 
 /// An unspent output.

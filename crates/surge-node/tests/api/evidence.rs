@@ -60,6 +60,8 @@ async fn no_route_asserts_an_absence_without_evidence() {
             (503, is_read_by_lucid),
             "{path}"
         );
+        let is_script = *path == format!("/api/v0/scripts/{short_hash}");
+        assert_eq!(body["type"] == "timelock", is_script, "{path}");
     }
     assert_eq!(fixture.get_json("/v1/status").await["synced"], false);
     assert_eq!(fixture.get_status_code("/ready").await, 503);

@@ -189,7 +189,7 @@ async fn a_damaged_index_is_rebuilt() {
 }
 
 #[tokio::test]
-async fn a_deregistered_account_has_the_epoch_of_its_deregistration() {
+async fn a_deregistered_account_has_no_active_epoch() {
     use surge_ledger::StakeAction::{Deregister, Register};
     let mut fixture = Fixture::start().await;
     let credential = fixture.network.wallet_address.payment_credential();
@@ -214,6 +214,6 @@ async fn a_deregistered_account_has_the_epoch_of_its_deregistration() {
     let account = fixture.get_json(&path).await;
     assert_eq!(
         json!([account["registered"], account["active_epoch"]]),
-        json!([false, 0])
+        json!([false, null])
     );
 }

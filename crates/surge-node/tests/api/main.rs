@@ -286,3 +286,10 @@ async fn send_request(request: RequestBuilder) -> (u16, Value) {
     }
     (status, body)
 }
+
+#[tokio::test]
+async fn fees_have_the_price_of_script_steps() {
+    let fees = Fixture::start().await.get_json("/v1/fees").await;
+    assert_eq!(fees["recommended_surplus_per_byte"], 0);
+    assert_eq!(fees["steps_per_byte"], 500_000);
+}

@@ -3,13 +3,16 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use surge_ledger::{
-    Coin, LedgerParameters, Output, OutputReference, Slot, VerifiedTransaction, Work,
+    Coin, LedgerParameters, Output, OutputReference, STEPS_PER_WORK_UNIT, Slot,
+    VerifiedTransaction, Work,
 };
 
 /// Surplus per byte below which a fee counts as the minimum. Wallets round their estimates up.
 const SURPLUS_UNIT: Coin = 16;
 /// Work that takes about the same share of a block's limits as one byte.
 pub(super) const WORK_PER_BYTE: Work = 1_000;
+/// Script steps that count as one byte in a fee level.
+pub const STEPS_PER_BYTE: u64 = WORK_PER_BYTE * STEPS_PER_WORK_UNIT;
 /// Multiple of the minimum fee from which a transaction is urgent.
 const URGENT_FEE_MULTIPLE: Coin = 3;
 

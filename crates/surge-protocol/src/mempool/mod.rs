@@ -82,6 +82,7 @@ pub use self::{
     claims::ClaimKey,
     congestion::{HostLoad, WaitReport},
     fee_floor::FeeFloor,
+    fees::STEPS_PER_BYTE,
     forwarding::EncodedTransaction,
     message::MempoolMessage,
     pending::{

@@ -451,5 +451,22 @@ fn the_recommended_fee_is_admitted_above_the_floor_of_the_peers() {
     let bid = (100..)
         .map(|fee_percent| create_bid(&network, 400, fee_percent))
         .find(|bid| bid.fee() >= parameters.fee_constant + fee_per_byte * bid.size() as Coin);
+    let surplus_per_byte = fee_per_byte - parameters.fee_per_byte;
     node.submit_transaction(&bid.unwrap()).unwrap();
+
+    let units = surge_ledger::ExUnits {
+        memory: 100_000,
+        steps: 1_000_000_000,
+    };
+    let script = surge_ledger::costly::CostlyScript::create_succeeding(units);
+    let create_mint = |fee_percent| {
+        let builder = network.begin_payment(401).set_fee_percent(fee_percent);
+        network.sign_transaction(script.add_to(builder, network.funds[401].0))
+    };
+    let minimum = create_mint(100);
+    let byte_count = minimum.size() as Coin + units.steps / surge_protocol::mempool::STEPS_PER_BYTE;
+    let mint = (100..)
+        .map(create_mint)
+        .find(|mint| mint.fee() >= minimum.fee() + surplus_per_byte * byte_count);
+    node.submit_transaction(&mint.unwrap()).unwrap();
 }

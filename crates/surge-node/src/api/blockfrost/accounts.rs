@@ -45,9 +45,8 @@ pub async fn describe_account(
                     .find_newest(&Term::Registration(credential))?
                     .map_or(0, |location| location.height),
             ),
-            None => history
-                .find_newest(&Term::Deregistration(credential))?
-                .map(|location| location.height),
+            // Mesh takes every account with an `active_epoch` for active.
+            None => None,
         };
         let action_block = action_height
             .map(|height| chain.get_block(height))

@@ -31,8 +31,6 @@ pub enum Term {
     PolicyMint(Hash28),
     Withdrawal(Credential),
     Registration(Credential),
-    /// Absent for the blocks that a release without this term indexed.
-    Deregistration(Credential),
     /// It contains the script.
     Script(Hash28),
     /// It contains the datum.
@@ -67,7 +65,6 @@ impl Term {
             Self::Registration(credential) => (8, codec::encode(credential)),
             Self::Script(hash) => (9, hash.0.to_vec()),
             Self::Datum(hash) => (10, hash.0.to_vec()),
-            Self::Deregistration(credential) => (11, codec::encode(credential)),
         };
         bytes.push(tag);
         Hash28::digest(&bytes)
@@ -131,11 +128,6 @@ pub fn index_block(
             created.insert(reference, output.address());
         }
         terms.add_contents(transaction);
-        for action in transaction.stake_actions() {
-            if let StakeAction::Deregister { credential, .. } = *action {
-                terms.extend([Term::Deregistration(credential)]);
-            }
-        }
         postings.extend(terms.0.into_iter().map(|(term, amount)| Posting {
             term: term.compute_hash(),
             transaction_index,

@@ -1,0 +1,13 @@
+# The recommended fee did not admit transactions with scripts
+
+**Found by** the clients' tester, a model, on three node processes.
+
+**Symptom.** In an overload, 37 of 39 transactions with a tenth of the step limit got 425 at the fee of `/v1/fees`. No payment did.
+
+**Cause.** The route gave only a total price per byte. Admission ranks by the fee beyond the minimum, which includes scripts, per byte or per unit of work.
+
+**Fix.** The route also gives that surplus, and the steps that count as a byte. A higher price per byte would have overcharged every payment.
+The formula adds size and steps, where admission takes the greater, so that the size covers the remaining work. It does not cover a pool's
+registration of keys, or dozens of script certificates.
+
+**Tests.** `fees_have_the_price_of_script_steps` failed before. `the_recommended_fee_is_admitted_above_the_floor_of_the_peers` checks the formula.
