@@ -19,13 +19,12 @@ The command also no longer takes a read error for a corrupt record, which droppe
 **Review.** Another tester, a model, found three faults of this fix, each of which now has a test. With a corrupt record, 60% still undid a payment: such a pool now casts only reset votes until a later round is certified. A reset with a clock
 an hour ahead kept the pool alternating, so no two consecutive rounds were certified: it now alternates only after a failed round. A reinstalled relay dropped the reset votes: any node now opens the link once a peer mentions it.
 
-**Still open.** Without a record, the limit rests on the clock at the reset and at the start. A third tester, a model, booted such a pool with a clock that was behind, and 60% undid a payment again.
+**Clocks.** Without a record, the limit rested on the clock at the reset and at the start. A third tester, a model, booted such a pool with a clock that was behind, and 60% undid a payment again.
 The attempt in cc2aed2 ignored the start, and let the pool vote from the previous round. A fourth tester undid a payment through that exception, and stalled confirmation with it, so it is undone. That tester also
-showed the loss with a clock 40 s late during the command alone. An untried fix is to lift the limit only at a reset certificate that the pool has signed, whatever its clock says.
-`late_clock_at_the_start_does_not_let_a_pool_without_a_record_vote_from_an_old_source` is an expected failure.
+showed the loss with a clock 40 s late during the command alone. [The fix](bug-reset-without-record.md) uses no clock.
 
-**Cost.** The record has an optional fourth field. Earlier releases neither cast nor relay reset votes, so a reset needs the upgrade first. Resuming takes up to two more rounds. A pool with over 25% that accepts
-a loss without a readable record stops confirmation until 75% do. One that loses its record and accepts no loss still counts toward the 50%, since it cannot be told from a new pool
+**Cost.** The record has an optional fourth field. Earlier releases neither cast nor relay reset votes, so a reset needs the upgrade first. Resuming takes up to two more rounds.
+A pool that loses its record and accepts no loss still counts toward the 50%, since it cannot be told from a new pool
 (`pool_without_disk_and_signing_record_casts_no_surrounding_vote`, an expected failure).
 
 **Tests.** In `tests/node/history_reset.rs`, `vote_of_a_reset_pool_does_not_combine_with_those_of_other_pools`, `reset_pools_below_the_quorum_report_no_absence` and

@@ -76,10 +76,16 @@ impl SecretKey {
 
     /// Computes the output for `input` and its proof.
     pub fn prove(&self, input: &[u8]) -> (Proof, Output) {
+        self.prove_with_entropy(input, &[])
+    }
+
+    /// Like [`Self::prove`], but also hashes `entropy` into the nonce. The output is the same, and
+    /// the proof differs. The nonce stays secret whatever `entropy` is.
+    pub fn prove_with_entropy(&self, input: &[u8], entropy: &[u8]) -> (Proof, Output) {
         let (scalar, nonce_key) = expand_seed(&self.seed);
         let point = self.public_key.hash_to_curve(input);
         let gamma = point * *scalar;
-        let nonce_hash = Zeroizing::new(hash_parts(&[&*nonce_key, &point.compress().0]));
+        let nonce_hash = Zeroizing::new(hash_parts(&[&*nonce_key, &point.compress().0, entropy]));
         let nonce = Zeroizing::new(Scalar::from_bytes_mod_order_wide(&nonce_hash));
         let challenge =
             compute_challenge([point, gamma, EdwardsPoint::mul_base(&nonce), point * *nonce]);

@@ -28,6 +28,18 @@ pub struct LeaderProof {
 }
 
 impl LeaderProof {
+    /// Replaces the VRF proof for `slot` with one that depends on `entropy`, and so does the block's hash.
+    pub fn randomize_proof(
+        &mut self,
+        context: &EpochContext,
+        key: &vrf::SecretKey,
+        slot: Slot,
+        entropy: [u8; 32],
+    ) {
+        let input = compute_vrf_input(context, slot);
+        self.proof = key.prove_with_entropy(input.as_ref(), &entropy).0;
+    }
+
     pub(crate) fn verify(
         &self,
         config: &ChainConfig,

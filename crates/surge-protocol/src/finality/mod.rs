@@ -14,13 +14,14 @@ mod proofs;
 mod reset;
 mod rounds;
 mod signing_record;
+mod unknown_votes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use surge_consensus::{
-    BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee, Height,
-    PoolKeys, Timestamp,
+    BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee, Header,
+    Height, PoolKeys, Timestamp, VoteSubject,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{PoolId, Slot};
@@ -106,7 +107,7 @@ impl Finality {
             let checkpoint = Checkpoint::from_block(confirmed, round);
             (durable.state.finalized, durable.state.justified) = (checkpoint, checkpoint);
         }
-        let reset = Reset::from_record(config.clone(), &record, config.get_round(signing_floor));
+        let reset = Reset::from_record(config.clone(), &record, pool_id.is_some());
         let mut recorded = record.certificates;
         let recorded_proofs = Proofs::new(config.genesis_hash).with_certificates(&recorded);
         let is_record_stale = (durable.list_certificates().iter())
@@ -244,6 +245,58 @@ impl Finality {
         self.write_proofs(effects, self.durable.clone(), Vec::new());
     }
 
+    /// Whether the pool was reset without a record, and no certificate has ended that limit yet.
+    pub(crate) fn has_unknown_votes(&self) -> bool {
+        (self.reset.as_ref()).is_some_and(|reset| reset.unknown_votes.is_some())
+    }
+
+    pub(crate) fn record_forged(&mut self, view: &ChainView, header: &Header) {
+        if let Some(Reset {
+            unknown_votes: Some(unknown_votes),
+            ..
+        }) = &mut self.reset
+        {
+            unknown_votes.record_forged(view, header);
+        }
+    }
+
+    /// Ends the limit on a pool with unknown votes if it can, and otherwise votes within that limit.
+    fn resolve_unknown_votes(
+        &mut self,
+        effects: &mut Effects,
+        view: &ChainView,
+        votes: &mut VotePool,
+        keys: Option<&PoolKeys>,
+    ) {
+        let Some(reset) = &mut self.reset else {
+            return;
+        };
+        let Some(unknown_votes) = &reset.unknown_votes else {
+            return;
+        };
+        let proofs = (self.unwritten.back()).map_or(&self.durable, |(_, proofs)| proofs);
+        let (last_vote, round) = (
+            self.rounds.last_reset_vote,
+            self.config.get_round(effects.now),
+        );
+        if let Some(certificate) = &proofs.justified
+            && unknown_votes.is_after_reset(view, &certificate.link, last_vote)
+        {
+            reset.unknown_votes = None;
+            reset.lost_certificate = Some(Box::new(certificate.clone()));
+            self.write_proofs(effects, proofs.clone(), Vec::new());
+        } else if let Some((vote, keys)) = last_vote.zip(keys)
+            && vote.link.target.round == round
+            && vote.ordinary_link.source == proofs.state.justified
+            && let Some(committee) = get_committee(view, &vote.ordinary_link)
+        {
+            let subject = VoteSubject::Checkpoint(vote.ordinary_link);
+            let round_end = self.config.get_round_start(round + 1);
+            votes.open_subject(effects, subject, committee, round_end, round_end);
+            vote.join_unanimous_link(effects, view, votes, keys);
+        }
+    }
+
     fn write_proofs(&mut self, effects: &mut Effects, proofs: Proofs, records: Vec<Record>) {
         let recorded = proofs.clone().with_certificates(&self.recorded);
         effects.emit(Output::WriteSigningRecord(SigningRecord {
@@ -293,6 +346,7 @@ impl Finality {
         keys: Option<&PoolKeys>,
     ) {
         self.rewrite_stale_record(effects, view);
+        self.resolve_unknown_votes(effects, view, votes, keys);
         // A vote is sent only after all earlier writes, so it may share the sync of its source's
         // certificate. It would be wasted if that is about to change the chain or to be superseded.
         let proofs = match self.unwritten.back() {
@@ -306,7 +360,7 @@ impl Finality {
                 let (justified, round) =
                     (proofs.state.justified, self.config.get_round(effects.now));
                 reset.count_old_votes(effects, view, justified, votes);
-                self.rounds.is_reset_vote_due = reset.is_vote_due(justified, round);
+                self.rounds.is_reset_vote_due = reset.is_vote_due(proofs, round);
             }
             self.rounds
                 .handle_tick(effects, proofs, view, unexecuted_slots, votes, keys);

@@ -11,7 +11,9 @@ use surge_consensus::{
     Round, VoteSubject,
 };
 
-use super::{SigningRecord, get_committee, history_filter::is_in_view};
+use super::{
+    Proofs, SigningRecord, get_committee, history_filter::is_in_view, unknown_votes::UnknownVotes,
+};
 use crate::{ChainView, Effects, chain::Chain, votes::VotePool};
 
 #[derive(Debug)]
@@ -21,8 +23,8 @@ pub(super) struct Reset {
     pub round: Round,
     /// See [`SigningRecord::lost_certificate`].
     pub lost_certificate: Option<Box<CheckpointCertificate>>,
-    /// An ordinary vote from a source of an earlier round may surround one from before the reset.
-    min_source_round: Round,
+    /// Present while a pool has no `lost_certificate`.
+    pub unknown_votes: Option<UnknownVotes>,
     /// Whether the node has confirmed no block that was forged after `round`.
     pub is_pending: bool,
     /// The adopted targets of certificates up to `round` that the justified checkpoint permits.
@@ -39,16 +41,13 @@ impl Reset {
     pub fn from_record(
         config: Arc<ChainConfig>,
         record: &SigningRecord,
-        start_round: Round,
+        is_pool: bool,
     ) -> Option<Self> {
         let round = record.reset_round?;
         Some(Self {
             config,
             round,
-            min_source_round: match &record.lost_certificate {
-                Some(lost) => lost.link.target.round,
-                None => round.min(start_round) + 1,
-            },
+            unknown_votes: (is_pool && record.has_unknown_votes()).then(UnknownVotes::default),
             lost_certificate: record.lost_certificate.clone(),
             is_pending: true,
             old_targets: BTreeSet::new(),
@@ -60,11 +59,17 @@ impl Reset {
 
     /// Returns whether the node opens the reset link in `round`, in place of the ordinary one.
     ///
+    /// An ordinary vote from a source before `lost_certificate` may surround one from before the reset.
     /// While rounds fail, a node that lacks nothing alternates, because a quorum for either link may
-    /// need its vote.
-    pub fn is_vote_due(&self, justified: Checkpoint, round: Round) -> bool {
-        justified.round < self.min_source_round
-            || justified.round <= self.round
+    /// need its vote. It does so after a reset certificate too, which a pool may have missed.
+    pub fn is_vote_due(&self, proofs: &Proofs, round: Round) -> bool {
+        let justified = proofs.state.justified;
+        let is_reset_newest =
+            (proofs.justified.as_ref()).is_some_and(|proof| proof.link.is_reset());
+        self.unknown_votes.is_some()
+            || (self.lost_certificate.as_ref())
+                .is_some_and(|lost| justified.round < lost.link.target.round)
+            || (justified.round <= self.round || is_reset_newest)
                 && round > justified.round + 1
                 && round.is_multiple_of(2)
     }

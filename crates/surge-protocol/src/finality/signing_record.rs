@@ -24,7 +24,8 @@ pub struct SigningRecord {
     pub reset_round: Option<Round>,
     /// The newest certificate that the reset gave up. The pool may have voted from its target, so it
     /// casts only reset votes while its justified checkpoint is of an earlier round. If the record was
-    /// missing or corrupt, that holds for every round up to the reset.
+    /// missing or corrupt, it is `None` until the pool has a certificate that is provably newer than
+    /// the reset, and then that one.
     #[n(3)]
     pub lost_certificate: Option<Box<CheckpointCertificate>>,
 }
@@ -34,10 +35,8 @@ impl SigningRecord {
     /// certificate up to that round whose block the node lacks.
     pub fn reset_history(&mut self, loss_round: Option<Round>) {
         // Certificates from before an earlier reset do not reveal what that one forgot.
-        let unknown_round = self.reset_round.filter(|_| self.lost_certificate.is_none());
-        let forgotten = (self.certificates.iter()).filter(|certificate| {
-            loss_round.is_some() && Some(certificate.link.target.round) > unknown_round
-        });
+        let forgotten = (self.certificates.iter())
+            .filter(|_| loss_round.is_some() && !self.has_unknown_votes());
         let newest = (forgotten.chain(self.lost_certificate.as_deref()))
             .max_by_key(|certificate| certificate.link.target.round);
         let newest_round = newest.map(|certificate| certificate.link.target.round);
@@ -46,6 +45,11 @@ impl SigningRecord {
             lost_certificate: newest.cloned().map(Box::new),
             ..Self::default()
         };
+    }
+
+    /// Returns whether no certificate bounds the sources from which the pool voted before a reset.
+    pub(super) fn has_unknown_votes(&self) -> bool {
+        self.reset_round.is_some() && self.lost_certificate.is_none()
     }
 
     /// Removes from `recovered` the certificates of the history that a reset gave up. Returns the

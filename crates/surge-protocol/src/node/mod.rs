@@ -215,6 +215,7 @@ impl Node {
             };
             self.producer
                 .set_clock_leads(self.clock.get_peer_lead(), self.clock.get_own_lead());
+            self.producer.needs_unique_blocks = self.finality.has_unknown_votes();
             self.producer.handle_tick(effects, sources, keys);
         }
         self.finality.update_linked_blocks(&self.chain);

@@ -52,6 +52,7 @@ impl Node {
             } => {
                 tracing::info!(height = header.height, slot = header.slot, hash = %header.hash(), "forged a block");
                 self.own_blocks.record_forged(&header);
+                self.finality.record_forged(self.chain.view(), &header);
                 self.chain.publish_header(effects, header.clone());
                 let outline =
                     BodyOutline::sign(&self.node_key, header.hash(), &body, &body_bundles);

@@ -77,6 +77,8 @@ pub(crate) struct Producer {
     /// the CPU is too slow to select an EB within a block's deadline.
     /// The pool then announces only in follow-ups, and sends them half of L_hdr before their slots.
     announces_early: bool,
+    /// Whether each block must differ from any that an earlier process forged for its slot.
+    pub needs_unique_blocks: bool,
     /// Each with the time at which a follow-up is due, or a block is signed with an incomplete draft.
     tasks: BTreeMap<Slot, (Task, Timestamp)>,
     /// The height of the last signed block, and until when the next one waits for its adoption.
@@ -97,6 +99,7 @@ impl Producer {
             checked_follow_up_slot: config
                 .get_slot(signing_floor + get_announcement_margin(&config)),
             announces_early: false,
+            needs_unique_blocks: false,
             peer_clock_lead: Duration::ZERO,
             own_clock_lead: Duration::ZERO,
             config,

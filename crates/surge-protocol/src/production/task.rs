@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rand::Rng;
 use surge_consensus::{
     BlockBody, BlockHash, ChainRule, EpochContext, HeaderDraft, PoolKeys, Timestamp,
     evaluate_leadership,
@@ -89,8 +90,11 @@ impl Producer {
         let context = chain
             .get_adopted_praos_state()
             .get_epoch_context(&self.config, slot)?;
-        let leader_proof =
+        let mut leader_proof =
             evaluate_leadership(&self.config, &context, &keys.pool_id, &keys.vrf, slot)?;
+        if self.needs_unique_blocks {
+            leader_proof.randomize_proof(&context, &keys.vrf, slot, effects.rng.random());
+        }
         let mut task = Task::new(effects, sources);
         if let Some(parent) = parent.filter(|_| task.lacks_parent_state) {
             let header = HeaderDraft {

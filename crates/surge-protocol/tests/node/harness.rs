@@ -110,7 +110,16 @@ impl Harness {
     }
 
     pub fn with_genesis(chain_rule: ChainRule, edit_genesis: impl FnOnce(&mut Genesis)) -> Self {
-        let network = TestNetwork::with_genesis(chain_rule, &STAKES, edit_genesis);
+        Self::with_stakes(chain_rule, STAKES, edit_genesis)
+    }
+
+    /// The last of `stakes` is that of the node under test.
+    pub fn with_stakes(
+        chain_rule: ChainRule,
+        stakes: [u64; 4],
+        edit_genesis: impl FnOnce(&mut Genesis),
+    ) -> Self {
+        let network = TestNetwork::with_genesis(chain_rule, &stakes, edit_genesis);
         let now = network.config.start_time;
         let view = Arc::new(ChainView::new(network.genesis_block.clone()));
         let mut harness = Self {

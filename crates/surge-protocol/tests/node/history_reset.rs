@@ -341,21 +341,3 @@ fn node_that_was_not_reset_collects_reset_votes_and_casts_none() {
     assert!(harness.disk.justified.unwrap().link.is_reset());
     assert!(!harness.voted_links.iter().any(CheckpointLink::is_reset));
 }
-
-#[test]
-#[should_panic(expected = "the pool cast an ordinary vote")]
-fn late_clock_at_the_start_does_not_let_a_pool_without_a_record_vote_from_an_old_source() {
-    let (mut harness, blocks) = create_confirmed_chain();
-    let round = harness.network.config.get_round(harness.now);
-    harness.signing_record = SigningRecord::default();
-    harness.signing_record.reset_history(Some(round + 10));
-    harness.restart_node(true, ChainPoint::from(&*blocks[4]));
-    let old_proof = create_proof(&harness.network, &blocks[2], round + 3, 2);
-    harness.send_message(create_status(Some(old_proof)));
-    harness.voted_links.clear();
-    harness.run_rounds(13);
-    assert!(
-        harness.voted_links.iter().all(CheckpointLink::is_reset),
-        "the pool cast an ordinary vote"
-    );
-}

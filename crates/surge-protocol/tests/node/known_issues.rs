@@ -234,20 +234,3 @@ fn pool_that_missed_a_certificate_in_a_crash_nominates_again_after_a_partition()
         "the pool nominates no block"
     );
 }
-
-#[test]
-#[should_panic(expected = "the pool casts only reset votes")]
-fn pool_that_is_reset_without_a_record_votes_again_if_no_history_was_lost() {
-    let (mut harness, blocks) = create_confirmed_chain();
-    let round = harness.network.config.get_round(harness.now);
-    harness.signing_record = SigningRecord::default();
-    harness.signing_record.reset_history(Some(round));
-    harness.run_rounds(2);
-    harness.voted_links.clear();
-    harness.restart_node(true, ChainPoint::from(&*blocks[4]));
-    harness.run_rounds(12);
-    assert!(
-        harness.voted_links.iter().any(|link| !link.is_reset()),
-        "the pool casts only reset votes"
-    );
-}

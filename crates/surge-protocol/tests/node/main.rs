@@ -17,6 +17,7 @@ mod nomination;
 mod readiness;
 mod repair;
 mod required_blocks;
+mod reset_without_record;
 mod snapshot_sync;
 mod sync_status;
 mod voting;
