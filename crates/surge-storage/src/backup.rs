@@ -1,5 +1,6 @@
 //! A consistent copy of a running node's store, as one stream of checksummed frames.
 
+mod complete_blocks;
 mod table_copy;
 
 use std::fs::{self, File};
@@ -111,6 +112,8 @@ impl Database {
         allows_incomplete: bool,
         request_block: impl Fn(Height),
     ) -> Result<()> {
+        // Before the scan starts, so that it has the objects of these blocks.
+        let header_keys = self.read()?.list_complete_header_keys()?;
         // Only the writer deletes deltas, so under its lock the tables have all that the runs lack.
         let (completeness, version, eb_files, stake_snapshots, scan) =
             self.run_writer(|writer, _, _| {
@@ -149,6 +152,7 @@ impl Database {
             database: self,
             sink: &mut sink,
             stake_snapshots,
+            header_keys,
             allows_incomplete,
         };
         copy.write_entries(scan, request_block)?;

@@ -37,7 +37,7 @@ impl Reader {
         Ok(keys.into_iter().collect())
     }
 
-    fn has_intact_object(&self, key: &ObjectKey) -> bool {
+    pub(crate) fn has_intact_object(&self, key: &ObjectKey) -> bool {
         matches!(self.read_object(key), Ok(Some(_)))
     }
 }

@@ -1,6 +1,6 @@
 //! Copies the store's tables to a backup, and repairs the damaged values that it finds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io::Write;
 
 use surge_consensus::{Height, StakeSnapshot};
@@ -17,12 +17,16 @@ use crate::schema::{Prefix, Tables};
 
 /// The index of `objects` in [`Tables::all`].
 const OBJECTS_INDEX: usize = 0;
+/// The same for `unconfirmed`.
+const UNCONFIRMED_INDEX: usize = 4;
 
 pub(super) struct TableCopy<'a, W> {
     pub database: &'a Database,
     pub sink: &'a mut W,
     /// The snapshots that the confirmed block of the scan needs.
     pub stake_snapshots: BTreeMap<u64, StakeSnapshot>,
+    /// The headers to copy.
+    pub header_keys: HashSet<Vec<u8>>,
     pub allows_incomplete: bool,
 }
 
@@ -47,6 +51,9 @@ impl<W: Write> TableCopy<'_, W> {
                         Err(_) => self.replace_value(&key, error)?,
                     }
                 }
+                (UNCONFIRMED_INDEX, key, _)
+                    if key.starts_with(&Prefix::Header.to_key())
+                        && !self.header_keys.contains(&key[..]) => {}
                 (index, key, value) => self.write_entry(index, &key, &value?)?,
             }
         }

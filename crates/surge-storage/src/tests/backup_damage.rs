@@ -1,4 +1,4 @@
-//! Backups of a store with a damaged value.
+//! Backups of a store with a damaged or missing value.
 
 use surge_consensus::Height;
 use surge_crypto::codec;
@@ -126,4 +126,30 @@ fn backup_repairs_a_stake_snapshot_in_use_and_omits_an_unused_one() {
     copy_store(&fixture, false, |_| {}).unwrap();
     fixture.database.sync().unwrap();
     assert_eq!(fixture.restart().confirmed.height, 1);
+}
+
+#[test]
+fn backup_omits_the_unconfirmed_blocks_from_the_first_that_lacks_a_bundle() {
+    let fixture = Fixture::new();
+    let network = &fixture.network;
+    let data = network.create_endorser_block(0, &fixture.create_payments(0..2));
+    let [anchor, block] = network.commit_endorser_block(&fixture.tip, &data, &[]);
+    let child = network.extend_chain(&block, BlockContent::default());
+    for block in [anchor, block, child] {
+        fixture.write_durably(&[Record::Header(block.header.clone().unwrap())]);
+        supply_object(
+            &fixture.database,
+            &Object::Body(block.hash, block.body.clone()),
+        );
+    }
+    for (object, expected_count) in [
+        (Object::Manifest(data.manifest.clone()), 1),
+        (Object::Bundle(data.bundles[0].bundle.clone()), 3),
+    ] {
+        supply_object(&fixture.database, &object);
+        let (restored, _, directory) = copy_store(&fixture, false, |_| {}).unwrap();
+        restored.close();
+        let (_, state) = open_database(network, directory.path());
+        assert_eq!(state.headers.len(), expected_count);
+    }
 }
