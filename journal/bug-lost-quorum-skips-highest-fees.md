@@ -18,11 +18,31 @@ it had 31 and 35 s, and landed 4,906 and 5,155. Those waits were at the start of
 
 **Cost.** The first EB after the quorum returns omits up to three bodies of transactions, which bodies or later EBs carry. Not measured.
 
-**What remains.**
-
-- Up to seven bodies in a row were empty at the start of the outage.
-- An urgent child still waits for its pending parent at the minimum fee, because a child does not pay for its parent. 27 of 122 waited over 45 s.
-- The tester also saw `/v1/fees` recommend the minimum fee during the outage. That was neither changed nor rerun.
-
 **Test.** `an_eb_of_a_stalled_lane_leaves_the_highest_fees_to_bodies` fails without the fix.
 `an_eb_of_a_stalled_lane_takes_a_chain_that_exceeds_three_bodies` covers the exception.
+
+## An urgent child waited for its parent
+
+27 of 122 urgent children of a minimum fee waited over 45 s, because a body ranked the parent by its own fee.
+
+**Fix.** While the lane is stalled, an urgent transaction and its ancestors form a package with their mean fee level. A body
+validates the whole package on a copy of its batch first, so an invalid child promotes nothing. EBs omit what bodies will take.
+
+**Limits.** A package has 16 transactions, and a selection 256 packages. A parent that a pending EB already has waits for the loss of that EB.
+
+**Tests.** `an_eb_of_a_stalled_lane_leaves_the_parent_of_an_urgent_child_to_bodies` was an expected failure.
+`an_urgent_child_promotes_its_parent_only_by_what_it_can_pay` also failed.
+
+## The recommended fee ignored the outage
+
+The predicted wait omits an outage, so that the node refuses nothing for it. The recommendation used that wait, and stayed at the minimum.
+
+**Fix.** While no EB is certified, it outbids all but three bodies of the backlog. A bundle counts with its lowest fee.
+
+**Test.** `the_recommended_fee_outbids_the_backlog_of_a_stalled_lane` fails without the fix.
+
+## Open: empty bodies at the start of an outage
+
+Up to seven bodies in a row were empty. The pending EBs have the whole backlog, and a body that takes any of it cuts them.
+Until their vote deadline, a producer cannot tell a lost quorum from a slow one. No fix was built.
+`a_body_is_not_empty_while_an_eb_without_a_quorum_has_the_backlog` is an expected failure.

@@ -7,10 +7,30 @@ use super::{
     fees::FeeLevel,
     lane::MAX_WAIT,
     local::{Rank, Stage},
+    selection::BACKLOG_BLOCK_COUNT,
 };
 use crate::{Metric, metric::list_metrics};
 
 impl Mempool {
+    /// Returns the surplus per byte that reaches the next ranking blocks while no EB is certified, or else 0.
+    /// The predicted wait omits an outage, so that the node refuses nothing for it.
+    fn compute_body_surplus(&self) -> u64 {
+        let (lane, max_bytes) = (
+            &self.flow.lane,
+            BACKLOG_BLOCK_COUNT * self.get_parameters().max_body_bytes,
+        );
+        let backlog = &lane.backlog().uncommitted;
+        let is_outage =
+            self.pool.is_lane_stalled() || lane.is_lane_paused() && !lane.outage_credit().is_zero();
+        match is_outage && backlog.sum_amounts() > max_bytes {
+            true => backlog
+                .find_level(max_bytes)
+                .max(self.flow.ordinary_level())
+                .get_outbidding_surplus(),
+            false => 0,
+        }
+    }
+
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         let (local, counters) = (self.local.sizes(), &self.counters);
         let uncommitted: HashSet<_> = self
@@ -39,7 +59,8 @@ impl Mempool {
         let is_saturated = flow.check_admission(rank, local).is_none();
         let surplus =
             level.get_outbidding_surplus() * u64::from(is_saturated || wait >= MAX_WAIT / 4);
-        let fee_per_byte = surplus.saturating_add(self.get_parameters().ledger.fee_per_byte);
+        let fee_per_byte = (surplus.max(self.compute_body_surplus()))
+            .saturating_add(self.get_parameters().ledger.fee_per_byte);
         metrics.extend(list_metrics! {
             /// Admitted transactions that are neither included nor expired
             mempool_pending_transactions: pending_count as u64,

@@ -439,3 +439,56 @@ fn an_eb_omits_the_readers_of_an_output_whose_spend_needs_a_ranking_block() {
         assert!(node.select_all() == expected_ids, "the EB has the reader");
     }
 }
+
+#[test]
+fn an_eb_of_a_stalled_lane_leaves_the_parent_of_an_urgent_child_to_bodies() {
+    let network = create_network();
+    let mut node = create_node_with_stalled_lane(&network);
+    let payments = create_payments(&network, 100..700);
+    let parent = payments.last().unwrap();
+    let child = network.sign_transaction(begin_child(&[parent]).set_fee_percent(1_000));
+    node.receive_transactions(&payments);
+    node.receive_transactions(std::slice::from_ref(&child));
+    // The pool's examination blocks the child before the second iteration.
+    for _ in 0..2 {
+        assert!(
+            !node.select_all().contains(&parent.id()),
+            "the EB has the parent"
+        );
+        assert_eq!(node.select_body(10_000)[..2], [parent.id(), child.id()]);
+        node.advance_seconds(4);
+    }
+}
+
+#[test]
+fn an_urgent_child_promotes_its_parent_only_by_what_it_can_pay() {
+    let network = create_network();
+    let mut node = create_node_with_stalled_lane(&network);
+    let [first, second, unsent] = [0, 1, 2].map(|index| network.create_payment(index));
+    let invalid = network.sign_transaction(begin_child(&[&first, &unsent]).set_fee_percent(2_000));
+    let valid = network.sign_transaction(begin_child(&[&second]).set_fee_percent(500));
+    let bid = create_bid(&network, 3, 500);
+    let expected_ids = collect_ids([&bid, &second, &valid, &first]);
+    node.receive_transactions(&[first, second, invalid, valid, bid]);
+    assert_eq!(node.select_body(10_000), expected_ids);
+}
+
+#[test]
+fn the_recommended_fee_outbids_the_backlog_of_a_stalled_lane() {
+    let network = create_network();
+    let mut node = create_node_with_stalled_lane(&network);
+    let min_fee_per_byte = node.get_metric("mempool_fee_per_byte");
+    let bids = Vec::from_iter((100..1_600).map(|index| create_bid(&network, index, 150)));
+    node.receive_transactions(&bids);
+    node.advance_seconds(5);
+    let surplus = node.get_metric("mempool_fee_per_byte") - min_fee_per_byte;
+    let payment = network.create_payment(0);
+    let extra_percent = (100 * surplus * payment.size() as u64).div_ceil(payment.fee());
+    let bid = create_bid(&network, 0, 100 + extra_percent);
+    node.receive_transactions(std::slice::from_ref(&bid));
+    assert_eq!(
+        node.select_body(10_000)[0],
+        bid.id(),
+        "surplus is {surplus}"
+    );
+}

@@ -1,6 +1,10 @@
 //! Chooses a ranking block's own transactions, and those that an EB leaves to ranking blocks.
 
-use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+    sync::Arc,
+};
 
 use foldhash::HashSet;
 use surge_consensus::{ChainConfig, ChainRule, EpochContext, TRANSACTION_FRAMING_BYTES};
@@ -8,6 +12,7 @@ use surge_ledger::{Lane, LedgerParameters, LedgerState, Slot, TransactionId, Ver
 
 use super::{
     BACKLOG_BLOCK_COUNT, Candidate, MempoolSnapshot, begin_batch,
+    packages::{Package, collect_packages},
     selector::{Position, Selector},
 };
 use crate::{
@@ -182,12 +187,14 @@ enum Step {
     /// Deduct the fee for the transaction's reference scripts.
     ResolveInputs,
     Select,
+    SelectPackage,
 }
 
 struct BodyBuilder<'a> {
     selector: Selector<'a>,
     parameters: &'a LedgerParameters,
     pending: &'a BranchView,
+    packages: BTreeMap<Position, Package>,
     may_conflict_with_branch: bool,
     max_bytes: u64,
     used_bytes: u64,
@@ -202,6 +209,10 @@ impl<'a> BodyBuilder<'a> {
         max_bytes: u64,
     ) -> Self {
         Self {
+            packages: match selector.snapshot.is_lane_stalled {
+                true => collect_packages(&selector, &context.parameters.ledger),
+                false => BTreeMap::new(),
+            },
             selector,
             parameters: &context.parameters.ledger,
             pending,
@@ -251,6 +262,9 @@ impl<'a> BodyBuilder<'a> {
                 )
             })
             .collect();
+        queue.extend(self.packages.iter().filter_map(|(position, package)| {
+            create_entry(package.summary, *position, Step::SelectPackage)
+        }));
         self.selector.oversized_count = 0;
         while self.used_bytes < target_bytes
             && !self.selector.is_full()
@@ -258,13 +272,14 @@ impl<'a> BodyBuilder<'a> {
         {
             let selector = &mut self.selector;
             let transaction = selector.get_transaction(position);
-            let size = (transaction.size() + TRANSACTION_FRAMING_BYTES) as u64;
+            let size = get_framed_size(transaction);
             match step {
                 Step::ReadBundle => queue.extend(
                     selector
                         .read_ready(position.candidate_index)
                         .filter_map(rank_transaction),
                 ),
+                Step::SelectPackage => self.select_package(position, level),
                 _ if !selector.is_ready(position) => {}
                 _ if self.used_bytes + size > self.max_bytes => selector.oversized_count += 1,
                 Step::ResolveInputs
@@ -274,18 +289,56 @@ impl<'a> BodyBuilder<'a> {
                     let summary = selector.compute_summary(parameters, transaction);
                     queue.extend(create_entry(summary, position, Step::Select));
                 }
-                Step::Select => {
-                    if selector.try_select(position) {
-                        self.used_bytes += size;
-                        self.selected.push((transaction, level));
-                    }
-                    for child in std::mem::take(&mut selector.released) {
-                        queue.extend(rank_transaction((child, selector.get_transaction(child))));
-                    }
-                }
+                Step::Select => self.select_transaction(position, level),
+            }
+            for child in std::mem::take(&mut self.selector.released) {
+                queue.extend(rank_transaction((
+                    child,
+                    self.selector.get_transaction(child),
+                )));
             }
         }
     }
+
+    fn select_transaction(&mut self, position: Position, level: FeeLevel) {
+        if self.selector.try_select(position) {
+            let transaction = self.selector.get_transaction(position);
+            self.used_bytes += get_framed_size(transaction);
+            self.selected.push((transaction, level));
+        }
+    }
+
+    /// Selects the rest of the package of `child` only if all of it is valid, so that an invalid child promotes nothing.
+    fn select_package(&mut self, child: Position, level: FeeLevel) {
+        let Some(Package { mut positions, .. }) = self.packages.remove(&child) else {
+            return;
+        };
+        let selector = &self.selector;
+        positions.retain(|position| {
+            let id = selector.get_transaction(*position).id();
+            !self
+                .selected
+                .iter()
+                .any(|(selected, _)| selected.id() == id)
+        });
+        let (mut batch, mut used_bytes) = (selector.batch.clone(), self.used_bytes);
+        let is_applicable = positions.iter().all(|position| {
+            let transaction = selector.get_transaction(*position);
+            used_bytes += get_framed_size(transaction);
+            used_bytes <= self.max_bytes
+                && !conflicts_with_branch(transaction, self.pending)
+                && batch.apply(transaction).is_ok()
+        });
+        if is_applicable {
+            for position in positions {
+                self.select_transaction(position, level);
+            }
+        }
+    }
+}
+
+fn get_framed_size(transaction: &VerifiedTransaction) -> u64 {
+    (transaction.size() + TRANSACTION_FRAMING_BYTES) as u64
 }
 
 /// Returns whether `transaction` spends what an EB of `pending` needs, or needs what it creates.

@@ -3,6 +3,7 @@
 mod body;
 mod contests;
 mod endorser_block;
+mod packages;
 mod selector;
 mod sources;
 
@@ -20,7 +21,7 @@ use super::{
 use crate::{BranchView, limits::MempoolLimits};
 
 /// The lane switches on when the backlog exceeds this many full ranking blocks.
-const BACKLOG_BLOCK_COUNT: u64 = 3;
+pub(super) const BACKLOG_BLOCK_COUNT: u64 = 3;
 
 /// The selectable transactions at one moment.
 #[derive(Clone, Debug)]

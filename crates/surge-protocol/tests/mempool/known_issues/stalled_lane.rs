@@ -1,19 +1,16 @@
 //! Selection while no EB is certified.
 
-use crate::{node::*, selection::create_node_with_stalled_lane};
+use crate::node::*;
 
 #[test]
-#[should_panic(expected = "the EB has the parent")]
-fn an_eb_of_a_stalled_lane_leaves_the_parent_of_an_urgent_child_to_bodies() {
+#[should_panic(expected = "the body is empty")]
+fn a_body_is_not_empty_while_an_eb_without_a_quorum_has_the_backlog() {
     let network = create_network();
-    let mut node = create_node_with_stalled_lane(&network);
-    let payments = create_payments(&network, 100..700);
-    let parent = payments.last().unwrap();
-    let child = network.sign_transaction(begin_child(&[parent]).set_fee_percent(1_000));
-    node.receive_transactions(&payments);
-    node.receive_transactions(&[child]);
-    assert!(
-        !node.select_all().contains(&parent.id()),
-        "the EB has the parent"
-    );
+    let mut node = TestNode::new(&network);
+    node.reserves_for_bodies = true;
+    node.receive_transactions(&create_payments(&network, 0..700));
+    let data = node.select_endorser_block(12_000_000).unwrap();
+    node.announce_endorser_block(&data);
+    node.advance_seconds(8);
+    assert!(!node.select_body(40_000).is_empty(), "the body is empty");
 }
