@@ -10,6 +10,8 @@
 
 **Cost.** The sample has about 7 reports instead of 13.
 
-**What remains.** With fewer dialed pools, inbound ones still count, because a gateway of a small network may have no other source for its wait. A dialed sample is fair only on average. Weighting by stake is no better: one pool with 20% outweighs a whole sample of small ones.
+**With fewer dialed pools,** all inbound ones counted at first. Now the largest of them fill the sample up to four, so the node and two dialed peers are a majority.
 
-**Tests.** `inbound_pools_alone_cannot_raise_the_recommended_fee` was an expected failure, and `inbound_pools_cannot_raise_the_recommended_fee_of_a_node_with_three_dialed_pools` is one.
+**What remains.** With under two dialed pools, inbound ones are the majority, because a gateway of a small network may have no other source for its wait. A dialed sample is fair only on average. Weighting by stake is no better: one pool with 20% outweighs a whole sample of small ones.
+
+**Tests.** `inbound_pools_alone_cannot_raise_the_recommended_fee` and `inbound_pools_cannot_raise_the_recommended_fee_of_a_node_with_three_dialed_pools` were expected failures. `inbound_pools_cannot_raise_the_recommended_fee_of_a_node_with_one_dialed_pool` is one.

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use itertools::Itertools;
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{StakeDistribution, Timestamp};
 use surge_crypto::ed25519;
@@ -65,6 +66,8 @@ pub struct WaitReport {
 struct PeerState {
     report: WaitReport,
     has_stake: bool,
+    /// 0 for a relay.
+    pool_stake: Coin,
     is_outbound: bool,
     identity: Option<ed25519::PublicKey>,
 }
@@ -107,6 +110,15 @@ impl WaitReports {
     pub fn handle_report(&mut self, peer: PeerId, report: WaitReport) {
         if let Some(state) = self.peers.get_mut(&peer) {
             state.report = report;
+        }
+    }
+
+    pub fn update_pool_stakes(&mut self, stake: &StakeDistribution) {
+        for state in self.peers.values_mut() {
+            let pool = state
+                .identity
+                .and_then(|identity| stake.find_by_node_key(&identity));
+            state.pool_stake = pool.map_or(0, |pool| pool.stake);
         }
     }
 
@@ -227,11 +239,14 @@ impl WaitReports {
     }
 
     /// Iterates over the reports of this node and of its peers with stake. Pools with little stake can
-    /// fill the inbound slots, so those count only while the dialed peers are too few.
+    /// fill the inbound slots, so only the largest of those count, as far as the dialed peers are too few.
     fn iter_reports(&self) -> impl Iterator<Item = WaitReport> {
-        let needs_inbound = self.count_dialed_peers(|_| true) < MIN_SAMPLE_COUNT;
-        (self.peers.values())
-            .filter(move |state| state.has_stake && (state.is_outbound || needs_inbound))
+        let peers = self.peers.values().filter(|state| state.has_stake);
+        let inbound_count = MIN_SAMPLE_COUNT.saturating_sub(self.count_dialed_peers(|_| true));
+        let inbound_peers = (peers.clone().filter(|state| !state.is_outbound))
+            .k_largest_by_key(inbound_count, |state| state.pool_stake);
+        (peers.filter(|state| state.is_outbound))
+            .chain(inbound_peers)
             .map(|state| state.report)
             .chain([self.own])
     }

@@ -359,6 +359,7 @@ impl Mempool {
             load.job_wait += selection_cost.mul_f64(effects.jobs.get_slowdown() - 1.0);
             (effects.jobs).update_shortage(effects.now, load.job_wait, lane::MAX_OUTAGE);
             (self.flow.lane.waits).update_slow_stake(&self.views.get_context().stake, effects.now);
+            (self.flow.lane.waits).update_pool_stakes(&self.views.get_context().stake);
             self.flow.report_load(effects, load, sizes);
             self.flow.lane.set_backlog(self.pool.measure_backlog(
                 effects.now,

@@ -470,3 +470,12 @@ fn the_recommended_fee_is_admitted_above_the_floor_of_the_peers() {
         .find(|mint| mint.fee() >= minimum.fee() + surplus_per_byte * byte_count);
     node.submit_transaction(&mint.unwrap()).unwrap();
 }
+
+#[test]
+fn inbound_pools_cannot_raise_the_recommended_fee_of_a_node_with_three_dialed_pools() {
+    assert_eq!(
+        measure_fee_with_dialed_peers(1_000_000, 3),
+        measure_fee_with_dialed_peers(0, 3),
+        "inbound peers changed mempool_fee_per_byte"
+    );
+}
