@@ -17,3 +17,19 @@ same, so the node acts the same. In the first case it must vote and answer, or n
 
 The assumption stays in `docs/security.md`. `pool_without_disk_and_signing_record_casts_no_conflicting_vote_after_a_clock_step` and
 `node_without_disk_and_with_a_late_clock_takes_no_old_certificate_as_evidence` are expected failures.
+
+## With a correct clock
+
+`pool_without_disk_and_signing_record_casts_no_surrounding_vote` has no fix either. Let pools A, B and C have 60%, 20% and 20%. B has been isolated since the genesis. At time t,
+A starts with its keys, an empty disk and no record, and reaches only B.
+
+| Run | Before t | Required of A |
+|---|---|---|
+| 1 | A and C never ran | It votes from the genesis, because 80% is connected |
+| 2 | A and C confirmed a block, and then A lost both files | It does not, because A and B would confirm another |
+
+A's files and clock and B's whole state are equal in both runs, and C is silent. So A and B behave alike in both, even with nonces, and one run breaks its requirement. The same holds from any later checkpoint, if a pool that lost both
+files must resume beside a current peer: in run 1, A and C then stopped when B was isolated.
+
+Only an input from the operator separates the runs. A record that the key command creates is none: it is copied and restored with the keys, and a documented deployment that copies only the keys would never vote.
+`reset-signing-record --accept-history-loss` is such an input, and [limits the pool's votes](bug-reset-without-record.md).

@@ -18,15 +18,13 @@ A node now fetches shorter chains until it confirms a new block, and no nominati
 
 **Limits.** Up to 25% of stake can return while the rest goes on; those nodes need the runbook again. A node counts votes only in a committee that it knows. If a
 history that is two epochs ahead returns in the one round of the first nomination, the pools can still split, until those on the fork are reset again.
+`reset_pool_follows_others_to_a_history_that_is_epochs_ahead` reproduces that, as an expected failure. No fix was built, for lack of time: the node would have to verify the old
+history's proofs epoch by epoch without applying them.
 Protocol version 1 has no nomination, and so no middle stage: `reset_pool_of_version_1_does_not_return_after_it_voted_for_a_new_block` is an expected failure.
 
 **Tests.** `reset_pool_leaves_a_new_nominee_only_once_no_quorum_can_have_justified_it`, `shorter_history_returns_after_the_first_new_certificate` and
 `nomination_of_the_returning_history_starts_no_cool_down`. All failed before. The tester's scripts pass. With the crash one round earlier, the pool that had the
 nomination followed the other to the old history within 12 s, in three runs of three.
 
-**Two stalls remain**, each with an expected failure. The runbook says how to avoid both.
-
-- A peer with the lost bodies but not their EBs stalls reset nodes, because fork choice assumes that certified data exists. Leaving such a chain needs a timeout, after which a merely slow peer would cost the confirmed history. No fix was built
-  (`reset_node_resumes_beside_a_peer_that_has_only_the_bodies_of_the_lost_history`).
-- A lost certificate stalls a new node without `trusted_checkpoint`. A quorum has finalized both histories, and a rule that lets a later certificate override a finalized block would apply without any reset too
-  (`new_node_joins_a_reset_chain_although_a_peer_sends_a_lost_certificate`).
+**A stall remains**, which the runbook avoids. A lost certificate stalls a new node without `trusted_checkpoint`. A quorum has finalized both histories, and a rule that lets a later certificate override a finalized block would apply without any reset too
+(`new_node_joins_a_reset_chain_although_a_peer_sends_a_lost_certificate`).

@@ -38,7 +38,15 @@ impl Chain {
     }
 
     fn select_heaviest_tip(&self) -> BlockHash {
-        let longest = self.tree.select_tip(self.base, self.adopted_tip);
+        // After a reset, even certified EBs may be lost. A block that needs one is still fetched,
+        // but is selected only once it is executed or a checkpoint requires it.
+        let is_executed = |hash: &BlockHash| self.tree.get_applied(hash).is_some();
+        let requires_execution = self.checkpoints.is_reset_pending && is_executed(&self.base);
+        let select_tip = |base| match requires_execution {
+            true => (self.tree).select_eligible_tip(base, self.adopted_tip, is_executed),
+            false => self.tree.select_tip(base, self.adopted_tip),
+        };
+        let longest = select_tip(self.base);
         let get_height = |hash| {
             self.tree
                 .get_header(&hash)
@@ -48,9 +56,10 @@ impl Chain {
             .filter(|&nominee| {
                 !self.tree.is_ancestor(nominee, longest)
                     && self.tree.is_adopted(&nominee)
+                    && (!requires_execution || is_executed(&nominee))
                     && self.tree.is_ancestor(self.base, nominee)
             })
-            .map(|nominee| self.tree.select_tip(nominee, self.adopted_tip))
+            .map(select_tip)
             .filter(|&tip| get_height(tip) + NOMINEE_WEIGHT >= get_height(longest))
             .unwrap_or(longest)
     }

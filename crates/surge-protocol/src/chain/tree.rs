@@ -289,8 +289,18 @@ impl BlockTree {
 
     /// Returns the tip of the best adopted chain through `base`. A tie keeps `current_tip`.
     pub fn select_tip(&self, base: BlockHash, current_tip: BlockHash) -> BlockHash {
+        self.select_eligible_tip(base, current_tip, |_| true)
+    }
+
+    /// Like [`Self::select_tip`], but only a block that `is_eligible` can be the tip.
+    pub fn select_eligible_tip(
+        &self,
+        base: BlockHash,
+        current_tip: BlockHash,
+        is_eligible: impl Fn(&BlockHash) -> bool,
+    ) -> BlockHash {
         let mut descendants = (self.adopted_heights.iter().rev())
-            .filter(|&&(_, hash)| self.is_ancestor(base, hash))
+            .filter(|&&(_, hash)| is_eligible(&hash) && self.is_ancestor(base, hash))
             .filter_map(|(_, hash)| self.get_header(hash))
             .peekable();
         let max_height = descendants.peek().map(|header| header.height);

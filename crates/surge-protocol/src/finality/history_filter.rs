@@ -40,15 +40,17 @@ impl Finality {
         }
     }
 
-    /// Applies the certificate that a reset gave up once its blocks are back, since no peer may have it.
+    /// Applies a certificate that a reset gave up once its blocks are back, since no peer may have it.
     pub(super) fn restore_lost_certificate(&mut self, effects: &mut Effects, view: &ChainView) {
-        if let Some(lost) =
-            (self.reset.as_ref()).and_then(|reset| reset.lost_certificate.as_deref())
-            && self.newest_proofs().is_advanced_by(&lost.link)
-            && get_committee(view, &lost.link).is_some()
-            && !self.is_obsolete(view, &lost.link)
-            && is_in_view(view, lost.link.target)
-        {
+        let mut certificates = (self.reset.iter()).flat_map(|reset| {
+            (reset.deferred_certificates.iter()).chain(reset.lost_certificate.as_deref())
+        });
+        if let Some(lost) = certificates.find(|lost| {
+            self.newest_proofs().is_advanced_by(&lost.link)
+                && get_committee(view, &lost.link).is_some()
+                && !self.is_obsolete(view, &lost.link)
+                && is_in_view(view, lost.link.target)
+        }) {
             self.handle_certificate(effects, view, &lost.clone());
         }
     }

@@ -90,16 +90,31 @@ impl Finality {
         signing_floor: Timestamp,
     ) -> Self {
         let mut durable = Proofs::new(config.genesis_hash);
+        // A store may lack the EBs of the blocks above its finalized one.
+        let final_height = (recovered.finalized.iter())
+            .map(|certificate| certificate.link.source.height)
+            .fold(recovered.confirmed.height, Ord::max);
+        let is_deferred = |target: Checkpoint| {
+            Some(target.round) <= record.reset_round && target.height > final_height
+        };
         if let Some(certificate) = &recovered.finalized {
             let CheckpointLink { source, target, .. } = certificate.link;
-            if record.is_lost(recovered, target) {
+            if record.is_lost(recovered, target) || is_deferred(target) {
                 // The source stays final, and the rounds resume from it.
                 (durable.state.finalized, durable.state.justified) = (source, source);
             } else {
                 durable.apply_certificate(certificate);
             }
         }
-        durable = durable.with_certificates(recovered.justified.as_slice());
+        let justified =
+            (recovered.justified.clone()).filter(|proof| !is_deferred(proof.link.target));
+        durable = durable.with_certificates(justified.as_slice());
+        let stored = recovered.finalized.iter().chain(&recovered.justified);
+        let deferred = Vec::from_iter(
+            stored
+                .filter(|proof| is_deferred(proof.link.target))
+                .cloned(),
+        );
         let confirmed = &recovered.confirmed;
         if record.reset_round.is_some() && durable.state.justified.height < confirmed.height {
             // Only the proof of a lost descendant covered this block, as during a snapshot sync.
@@ -107,7 +122,7 @@ impl Finality {
             let checkpoint = Checkpoint::from_block(confirmed, round);
             (durable.state.finalized, durable.state.justified) = (checkpoint, checkpoint);
         }
-        let reset = Reset::from_record(config.clone(), &record, pool_id.is_some());
+        let reset = Reset::from_record(config.clone(), &record, pool_id.is_some(), deferred);
         let mut recorded = record.certificates;
         let recorded_proofs = Proofs::new(config.genesis_hash).with_certificates(&recorded);
         let is_record_stale = (durable.list_certificates().iter())

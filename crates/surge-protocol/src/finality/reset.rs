@@ -23,6 +23,8 @@ pub(super) struct Reset {
     pub round: Round,
     /// See [`SigningRecord::lost_certificate`].
     pub lost_certificate: Option<Box<CheckpointCertificate>>,
+    /// The stored certificates from before the reset that take effect once their targets are executed.
+    pub deferred_certificates: Vec<CheckpointCertificate>,
     /// Present while a pool has no `lost_certificate`.
     pub unknown_votes: Option<UnknownVotes>,
     /// Whether the node has confirmed no block that was forged after `round`.
@@ -42,6 +44,7 @@ impl Reset {
         config: Arc<ChainConfig>,
         record: &SigningRecord,
         is_pool: bool,
+        deferred_certificates: Vec<CheckpointCertificate>,
     ) -> Option<Self> {
         let round = record.reset_round?;
         Some(Self {
@@ -49,6 +52,7 @@ impl Reset {
             round,
             unknown_votes: (is_pool && record.has_unknown_votes()).then(UnknownVotes::default),
             lost_certificate: record.lost_certificate.clone(),
+            deferred_certificates,
             is_pending: true,
             old_targets: BTreeSet::new(),
             recovered_blocks: None,

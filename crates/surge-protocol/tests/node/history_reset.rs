@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use surge_consensus::*;
+use surge_consensus::{testing::BlockContent, *};
 use surge_protocol::{
     ChainPoint, RecoveredState,
     finality::{Finality, SigningRecord},
@@ -340,4 +340,152 @@ fn node_that_was_not_reset_collects_reset_votes_and_casts_none() {
     }
     assert!(harness.disk.justified.unwrap().link.is_reset());
     assert!(!harness.voted_links.iter().any(CheckpointLink::is_reset));
+}
+
+#[test]
+fn reset_node_resumes_beside_a_peer_that_has_only_the_bodies_of_the_lost_history() {
+    let (mut harness, ..) = reset_node();
+    harness.run_rounds(1);
+    let (base, data) = (harness.get_tip(), harness.create_endorser_block(0..10));
+    let prefix = harness.network.commit_endorser_block(&base, &data, &[]);
+    let lost = harness.create_fork(&prefix[1], 10);
+    let round = harness.network.config.get_round(harness.now);
+    harness.signing_record.reset_history(Some(round));
+    harness.serve_blocks(&prefix);
+    harness.restart_node(true, ChainPoint::from(&*lost[9]));
+    let fork = harness.create_fork(&base, 5);
+    harness.announce_tip(&fork[4]);
+    harness.run_rounds(12);
+    assert!(
+        harness.get_tip().hash == fork[4].hash,
+        "the node waits for an EB of the lost history"
+    );
+}
+
+/// Returns a reset node whose store has blocks that commit a lost EB, and the stored certificate that
+/// justifies one of them.
+fn reset_node_without_an_eb() -> (Harness, CheckpointCertificate) {
+    let (mut harness, blocks) = create_confirmed_chain();
+    let data = harness.create_endorser_block(0..10);
+    let prefix = harness
+        .network
+        .commit_endorser_block(&blocks[4], &data, &[]);
+    let lost = harness.create_fork(&prefix[1], 10);
+    harness.serve_blocks(&prefix);
+    harness.announce_tip(&lost[9]);
+    harness.run_rounds(2);
+    let round = harness.network.config.get_round(harness.now);
+    let link = CheckpointLink {
+        source: harness.disk.finalized[&3].link.target,
+        target: Checkpoint::from_block(&lost[0], round),
+        nominee: Some(lost[1].hash),
+    };
+    let certificate = certify_link(&harness.network, link, 0..2);
+    harness.disk.justified = Some(certificate.clone());
+    harness.signing_record.reset_history(Some(round));
+    harness.restart_node(true, ChainPoint::from(&*lost[9]));
+    harness.run_rounds(1);
+    (harness, certificate)
+}
+
+fn assert_new_fork_is_selected(harness: &mut Harness) {
+    let fork = harness.create_fork(&harness.get_tip(), 5);
+    harness.announce_tip(&fork[4]);
+    harness.run_rounds(12);
+    assert!(
+        harness.get_tip().hash == fork[4].hash,
+        "the node waits for an EB of the lost history"
+    );
+}
+
+#[test]
+fn reset_node_resumes_although_its_stored_justified_block_lacks_an_eb() {
+    let (mut harness, _) = reset_node_without_an_eb();
+    assert_new_fork_is_selected(&mut harness);
+    assert!(harness.readiness.may_sign());
+}
+
+/// Returns whether a pool that knows a new nomination follows over 25% of stake back to a lost history
+/// that ends in `last_epoch`.
+fn follow_returning_pools(last_epoch: u64) -> bool {
+    const EPOCH_LENGTH_SLOTS: u64 = 4_000;
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.consensus.confirmation_depth = 2;
+        genesis.consensus.epoch_length_slots = EPOCH_LENGTH_SLOTS;
+    });
+    let network = harness.network.clone();
+    let mut lost = vec![harness.get_tip()];
+    let mut proofs = Vec::new();
+    for epoch in 0..=last_epoch {
+        for _ in 0..4 {
+            let content = BlockContent {
+                min_slot: epoch * EPOCH_LENGTH_SLOTS + 100,
+                ..BlockContent::default()
+            };
+            lost.push(network.extend_chain(lost.last().unwrap(), content));
+        }
+        let [finalized, _, tip] = lost.last_chunk().unwrap();
+        harness.run_until(network.config.get_slot_start(tip.slot));
+        proofs.push(create_proof(
+            &network,
+            finalized,
+            network.config.get_round(harness.now),
+            2,
+        ));
+    }
+    harness.run_rounds(2);
+    harness
+        .signing_record
+        .reset_history(Some(network.config.get_round(harness.now)));
+    harness.restart_node(false, ChainPoint::from(&*lost[0]));
+    harness.run_rounds(3);
+    vote_for_new_nominee(&mut harness, 20);
+    certify_last_vote(&mut harness);
+
+    harness.serve_blocks(&lost[1..]);
+    for proof in &proofs {
+        harness
+            .server_disk
+            .finalized
+            .insert(proof.link.source.height, proof.clone());
+    }
+    let source = proofs.last().unwrap().link.target;
+    harness.send_message(create_status(proofs.pop()));
+    harness.announce_tip(lost.last().unwrap());
+    for _ in 0..6 {
+        let round = run_until_next_round(&mut harness);
+        let link = CheckpointLink {
+            source,
+            target: Checkpoint { round, ..source },
+            nominee: None,
+        };
+        let subject = VoteSubject::Checkpoint(link);
+        let keys = network.get_pool_keys(0);
+        let committee = &lost.last().unwrap().praos.context().committee;
+        let vote = Vote {
+            seat: committee.find_seat(&keys.pool_id).unwrap(),
+            signature: subject.sign(&network.config.genesis_hash, &keys.voting_keys[0]),
+        };
+        harness.send_message(surge_protocol::votes::VoteMessage::OwnVote { subject, vote });
+    }
+    harness.view.confirmed.height > 0
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the node waits for an EB of the lost history")]
+    fn reset_node_resumes_although_a_peer_has_the_certificate_of_a_block_that_lacks_an_eb() {
+        let (mut harness, certificate) = reset_node_without_an_eb();
+        harness.send_message(create_status(Some(certificate)));
+        assert_new_fork_is_selected(&mut harness);
+    }
+
+    #[test]
+    #[should_panic(expected = "the pool stays on its fork")]
+    fn reset_pool_follows_others_to_a_history_that_is_epochs_ahead() {
+        assert!(follow_returning_pools(0));
+        assert!(follow_returning_pools(3), "the pool stays on its fork");
+    }
 }

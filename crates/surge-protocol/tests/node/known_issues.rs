@@ -47,27 +47,6 @@ fn pool_that_a_partition_cut_off_from_a_certificate_nominates_again() {
 }
 
 #[test]
-#[should_panic(expected = "the node waits for an EB of the lost history")]
-fn reset_node_resumes_beside_a_peer_that_has_only_the_bodies_of_the_lost_history() {
-    let (mut harness, ..) = reset_node();
-    harness.run_rounds(1);
-    let (base, data) = (harness.get_tip(), harness.create_endorser_block(0..10));
-    let prefix = harness.network.commit_endorser_block(&base, &data, &[]);
-    let lost = harness.create_fork(&prefix[1], 10);
-    let round = harness.network.config.get_round(harness.now);
-    harness.signing_record.reset_history(Some(round));
-    harness.serve_blocks(&prefix);
-    harness.restart_node(true, ChainPoint::from(&*lost[9]));
-    let fork = harness.create_fork(&base, 5);
-    harness.announce_tip(&fork[4]);
-    harness.run_rounds(12);
-    assert!(
-        harness.get_tip().hash == fork[4].hash,
-        "the node waits for an EB of the lost history"
-    );
-}
-
-#[test]
 #[should_panic(expected = "the node waits for the lost block")]
 fn new_node_joins_a_reset_chain_although_a_peer_sends_a_lost_certificate() {
     let (mut harness, _, lost_proof) = reset_node();
