@@ -19,7 +19,7 @@ Without a common block from the pruned height on, the index is treated as corrup
 An index of an earlier release has no hashes. At the first start it is compared with the store by the transaction
 count of every block and the postings of every unpruned one, and truncated to the store's height or to the first
 difference. Counts alone were tried first; a reviewing tester, a model, built two chains with equal counts. An index that
-this bug has already spoiled is thus repaired; if the truncation then lacks the owner of a spent output, it is set aside and rebuilt.
+this bug has already spoiled is thus repaired.
 
 Of a pruned block, the store still has the unspent outputs and their locations. The comparison looks for the address postings of up
 to 64 transactions of each. If a pruned block differs, the index continues at the confirmed block. It keeps answering for the blocks
@@ -40,3 +40,8 @@ the UTxO set for a truncation; history routes answer 503 meanwhile. Neither was 
 **Regression,** found by a second tester, a model. One damaged object that no peer could supply restarted the comparison of
 postings without end, so an intact index answered 503 after the upgrade. An unreadable block is now compared by its count
 alone, like a pruned one. `a_damaged_body_does_not_block_a_legacy_index` failed before that.
+
+**Another regression,** found by the operator tester, a model. A truncation below the confirmed block lacked the owners of the outputs that both chains had spent,
+so the index was set aside, and a pruned node lost its valid history. The node now first reads those owners from the outputs' creators. If one is pruned and
+was not stored, no copy of its address is left; the index then keeps its blocks below the wrong one and continues at the confirmed block.
+`a_wrong_retained_block_that_removed_an_owner_keeps_the_pruned_history` failed before that.

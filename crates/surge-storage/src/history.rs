@@ -232,7 +232,8 @@ impl HistoryIndex {
         self.commit_block(self.engine.batch(), range, Totals::default())
     }
 
-    fn insert_owners(
+    /// Adds the addresses of outputs that a later block may spend.
+    pub fn insert_owners(
         &self,
         owners: impl Iterator<Item = (OutputReference, Address)>,
     ) -> Result<()> {
@@ -307,6 +308,10 @@ impl HistoryIndex {
         let key = Table::PostingsByHeight.join(&[], range.height);
         batch.insert(keyspace, key, codec::encode(&block.postings));
         self.commit_block(batch, range, totals)
+    }
+
+    pub fn has_owner(&self, reference: &OutputReference) -> Result<bool> {
+        Ok(self.keyspace.contains_key(get_owner_key(reference))?)
     }
 
     /// Returns the address of an output that is unspent at the end of the indexed range.

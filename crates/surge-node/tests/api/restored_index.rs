@@ -282,6 +282,67 @@ async fn a_wrong_pruned_block_in_an_index_without_hashes_keeps_the_history_below
     );
 }
 
+#[tokio::test]
+async fn a_wrong_retained_block_that_removed_an_owner_keeps_the_pruned_history() {
+    check_index_without_owner(false, true).await;
+    check_index_without_owner(true, false).await;
+}
+
+/// Asserts that the history below a wrong block survives, and with `expects_repair` also the rest.
+async fn check_index_without_owner(is_creator_pruned: bool, expects_repair: bool) {
+    let mut fixture = Fixture::start_with_admin_token().await;
+    let (mint, _, address) = fixture.create_mint(0, 10);
+    fixture.wait_for_history(&address, &[]).await;
+    fixture.include_transactions(&[&mint]);
+    fixture.prune_all_blocks().await;
+    let common_height = fixture.view.confirmed.height;
+    let spender = match is_creator_pruned {
+        true => fixture.create_burn(&mint),
+        false => fixture.create_mint(1, 10).0,
+    };
+    fixture.include_transactions(&[&spender]);
+    fixture.confirm_blocks(1);
+    fixture.wait_for_history(&address, &[&mint, &spender]).await;
+
+    let directory = fixture.copy_data_directory().await;
+    let index = HistoryIndex::open(&directory.path().join("history")).unwrap();
+    // The block of the other chain has spent the same outputs.
+    index
+        .truncate_blocks(common_height, std::iter::empty())
+        .unwrap();
+    index.append_block(&Default::default()).unwrap();
+    drop(index);
+    {
+        // An earlier release stored no spent outputs, whose keys start with 22.
+        let engine = fjall::Database::builder(directory.path().join("store/tables"));
+        let engine = engine.open().unwrap();
+        let objects = engine.keyspace("objects", Default::default).unwrap();
+        for entry in objects.prefix([22]) {
+            objects.remove(entry.key().unwrap()).unwrap();
+        }
+    }
+    let fixture =
+        Fixture::start_in_directory(fixture.network, ApiConfig::default(), directory).await;
+    let path = format!("/api/v0/addresses/{address}/transactions?to={common_height}");
+    let wait_for_index = async { while fixture.get_status_code(&path).await == 503 {} };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_index)
+        .await
+        .unwrap();
+    assert_eq!(
+        fixture.get_json(&path).await[0]["tx_hash"],
+        json!(mint.id())
+    );
+    if expects_repair {
+        let path = format!("/api/v0/addresses/{address}/transactions");
+        assert_ne!(
+            fixture.get_status_code(&path).await,
+            410,
+            "the history lacks a retained block"
+        );
+        fixture.wait_for_history(&address, &[&mint, &spender]).await;
+    }
+}
+
 /// Asserts that a foreign index does not hide a pruned payment whose output a later block spends.
 async fn check_foreign_block_without_unspent_outputs(deletes_bodies: bool) {
     let mut fixture = Fixture::start_with_admin_token().await;
@@ -317,6 +378,12 @@ async fn a_wrong_pruned_block_without_unspent_outputs_is_detected_by_its_body() 
 }
 
 mod known_issues {
+    #[tokio::test]
+    #[should_panic(expected = "the history lacks a retained block")]
+    async fn a_wrong_retained_block_is_repaired_although_both_chains_spent_a_pruned_output() {
+        super::check_index_without_owner(true, true).await;
+    }
+
     #[tokio::test]
     #[should_panic(expected = "the history omits a confirmed transaction")]
     async fn a_wrong_pruned_block_without_bytes_or_unspent_outputs_is_detected() {

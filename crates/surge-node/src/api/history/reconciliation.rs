@@ -6,6 +6,7 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use axum::http::StatusCode;
 use foldhash::HashMap;
 use itertools::Itertools;
 use surge_consensus::{AppliedBlock, Height};
@@ -63,6 +64,14 @@ impl Indexer {
         let min_height = chain.store.get_pruned_height()?.max(range.base_height + 1);
         for height in (min_height..=max_height).rev() {
             if is_shared(height)? {
+                match self.restore_owners(chain, index, height + 1..=previous.height) {
+                    Err(error) if error.status == StatusCode::GONE => {
+                        skip_wrong_blocks(index, height, &chain.view.confirmed)
+                            .map_err(report_failure)?;
+                        return Ok(false);
+                    }
+                    result => result?,
+                }
                 tracing::warn!(
                     height,
                     range.height,
@@ -79,6 +88,37 @@ impl Indexer {
         Err(report_failure(StorageError::Corrupt(format!(
             "the history index has none of the store's blocks from height {min_height} on"
         ))))
+    }
+
+    /// Adds the owners of the older outputs that the confirmed blocks at `heights` spend, which the
+    /// blocks of another chain may have removed. Fails with 410 if such an output is pruned.
+    fn restore_owners(
+        &self,
+        chain: &Chain,
+        index: &HistoryIndex,
+        heights: RangeInclusive<Height>,
+    ) -> ApiResult<()> {
+        let report_failure = |error| self.report_failure(error);
+        for height in heights.clone() {
+            let mut owners = Vec::new();
+            for transaction in chain.decode_block_transactions(&chain.get_block(height)?)? {
+                for reference in transaction.inputs() {
+                    let creator = chain
+                        .store
+                        .get_transaction_location(&reference.transaction_id)?;
+                    if creator.is_none_or(|creator| !heights.contains(&creator.height))
+                        && !index.has_owner(reference).map_err(report_failure)?
+                    {
+                        let output = chain.resolve_input(&transaction, reference)?;
+                        owners.push((*reference, output.address()));
+                    }
+                }
+            }
+            index
+                .insert_owners(owners.into_iter())
+                .map_err(report_failure)?;
+        }
+        Ok(())
     }
 
     /// Returns whether the index has every term of the outputs and contents of the block at `height`.
@@ -181,7 +221,8 @@ impl Indexer {
     }
 }
 
-/// Continues `index` at `confirmed`, because its block after `max_valid_height` is wrong and pruned.
+/// Continues `index` at `confirmed`, because its block after `max_valid_height` is wrong, and
+/// indexing it again needs pruned data.
 fn skip_wrong_blocks(
     index: &HistoryIndex,
     max_valid_height: Height,
@@ -190,7 +231,7 @@ fn skip_wrong_blocks(
     tracing::error!(
         max_valid_height,
         confirmed.height,
-        "the history index has pruned blocks of another chain; continuing it at the confirmed block"
+        "the history index has blocks of another chain whose repair needs pruned data; continuing it at the confirmed block"
     );
     index.truncate_blocks(confirmed.height, std::iter::empty())?;
     let outputs = confirmed.ledger.iter_outputs();
