@@ -41,6 +41,9 @@ The predicted wait omits an outage, so that the node refuses nothing for it. The
 
 **Test.** `the_recommended_fee_outbids_the_backlog_of_a_stalled_lane` fails without the fix.
 
+**Result of both fixes.** On three processes, with 30% of stake down and 40 transactions of 3 kB a second, 20 urgent children and
+20 payments at the recommended fee all waited at least 50 s before, and at most 7 s after. That is one run each.
+
 ## Open: empty bodies at the start of an outage
 
 Up to seven bodies in a row were empty. The pending EBs have the whole backlog, and a body that takes any of it cuts them.
