@@ -10,23 +10,25 @@ and Mesh; for an indexed asset; for the datum of an unspent output; and for a fe
 | An input was read from the bytes of its creator | An unconfirmed spend reads the confirmed ledger state. For a confirmed one, the pruning task stores the block's spent outputs until it prunes that block |
 | An asset's metadata was read from its last mint | The history index has it |
 | A datum was read from its newest transaction | If that is pruned, the stored outputs of it and of older matches are searched, for up to 2 s |
-| A snapshot or a stop emptied the queue of that task | A stop drains it. For a snapshot, the task stores the outputs that the previous set has and the new one lacks |
+| A crash or a stop emptied the queue of that task | The runs of the UTxO set do not pass a block until its spent outputs are durable. A start stores those of the later blocks, from the runs and the deltas |
+| A snapshot deleted the previous set | Before the import, the writer stores the outputs that the previous set has and the new one lacks |
+| An output that the skipped blocks both create and spend is in neither set (found by a reviewing tester, a model) | Pruning enters those blocks only once the last of them is below the retained ones |
 | The feed searched for pruned matches from the client's confirmed height | Without `confirmed=true`, it searches from the client's last block on this chain |
 
 The lookups run in the pruning task, not in the confirmation's write, so that votes and admissions never wait for them.
 
-**Limits.** The spent outputs are missing for blocks that were confirmed without pruning or by an earlier release, or in the last
-5 s before a crash (expected failure `a_crash_keeps_the_spent_outputs_of_the_newest_confirmed_block`). The first two have no
-local fix, because the bytes are gone. The third needs the lookups before the runs advance, which was not tried. A reviewing tester, a model,
-found that an output that the skipped blocks of one snapshot both create and spend is missing too. There was no time for that (expected
-failure `a_pruned_node_keeps_an_output_that_one_snapshot_created_and_spent`).
+**Limits.** The spent outputs are missing for blocks that were confirmed without pruning or by an earlier release, until those
+are pruned too (expected failure `a_node_keeps_the_spent_outputs_of_a_block_that_it_confirmed_without_storing_them`). Where an earlier
+release has pruned the creator, no local fix exists. Where this one first prunes, it would have to read the creator of every input of all
+retained blocks before it frees any space, which was not tried.
 
 The metadata of a mint that an earlier release indexed and pruned is in no record of the node: the transaction's id is only a
 hash of it. Fetching that block from an unpruned peer, and rewriting its postings, was not tried.
 
 **Cost.** A pruning node reads each spent output once more, and stores it with about 40 B of overhead while its block is
-retained. It holds up to 5 s of confirmed blocks in memory. A snapshot sync costs it one pass over both sets. None of this was measured.
+retained. It holds up to 5 s of confirmed blocks in memory. A snapshot sync costs it one pass over both sets before the import,
+and the disk space of the skipped blocks for up to `retained_block_count` further blocks. None of this was measured.
 
 **Tests.** In `surge-node/tests/api`: `an_output_of_a_pruned_transaction_is_known_until_its_spender_is_pruned`,
 `a_feed_resumes_after_a_pruned_match_that_its_client_has_received` and
-`token_metadata_survives_a_mint_without_metadata_and_pruning`, and the last four tests of `pruning.rs`. Each failed before the fix.
+`token_metadata_survives_a_mint_without_metadata_and_pruning`, and the tests of `pruning.rs` for snapshots, restarts, crashes and datums. Each failed before the fix.

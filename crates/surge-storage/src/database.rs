@@ -115,6 +115,11 @@ impl Database {
 
         self.run_writer(|writer, _, unsynced| {
             self.unsynced_expiries.lock().extend(expired_ids);
+            for record in records {
+                if let Record::SnapshotImport(import) = record {
+                    self.store_skipped_spent_outputs(&writer.tables, &import.target)?;
+                }
+            }
             writer.write(records)?;
             self.spent_outputs.lock().add_records(records);
             unsynced.push(records.to_vec());
@@ -127,6 +132,8 @@ impl Database {
         self.run_writer(|writer, replica, unsynced| {
             writer.outputs.poll_tasks()?;
             writer.sync(replica)?;
+            let stored_height = self.spent_outputs.lock().get_stored_height();
+            writer.outputs.set_max_flush_height(stored_height);
             self.unsynced_expiries.lock().clear();
             for record in unsynced.drain(..).flatten() {
                 match record {
@@ -163,9 +170,6 @@ impl Database {
 
     /// Releases the data directory. Every later operation fails with [`StorageError::Closed`].
     pub fn close(&self) {
-        if let Err(error) = self.store_spent_outputs() {
-            tracing::warn!(%error, "cannot store the spent outputs of the newest blocks");
-        }
         let mut write_state = self.write_state.lock();
         *self.tables.write() = None;
         *self.spent_outputs.lock() = SpentOutputQueue::default();

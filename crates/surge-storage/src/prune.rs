@@ -132,9 +132,10 @@ impl Database {
     /// blocks, but none that an existing history index still needs. The work of one call is
     /// bounded, so call it periodically.
     pub fn prune_history(&self, retained_block_count: u64) -> Result<()> {
+        // First, because the runs of the UTxO set wait for it.
+        self.store_spent_outputs()?;
         self.reclaim_space(self.get_free_bytes()?)?;
         self.prune_spent_outputs()?;
-        self.store_spent_outputs()?;
         let confirmed_height = self.run_writer(|writer, _, _| Ok(writer.confirmed_height))?;
         let mut max_height = confirmed_height.saturating_sub(retained_block_count);
         if self.get_history_path().try_exists()? {
@@ -188,7 +189,7 @@ impl Writer {
     ) -> Result<(OwnedWriteBatch, usize)> {
         let (reader, tables) = (self.create_reader(), &self.tables);
         let old_height = reader.get_pruned_height()?;
-        let max_height = max_height
+        let max_height = (reader.find_prunable_height(max_height)?)
             .min(
                 self.history_gap
                     .first_height()

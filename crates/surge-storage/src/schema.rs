@@ -147,6 +147,7 @@ pub enum Prefix {
     /// `objects`: height and first byte of a transaction id to the outputs that the block spends.
     SpentOutputs = 22,
     /// `objects`: the same for the older outputs that all blocks up to a snapshot's height spend.
+    /// That height alone maps to the confirmed height before the import.
     SkippedSpentOutputs = 23,
     /// `objects`: the key of an object that a peer must supply again, to that key.
     DamagedObject = 32,

@@ -1,6 +1,7 @@
 //! On a node that prunes, keeps each output that a block spends for as long as that block.
 //!
 //! A transaction names its inputs without their content, and their creators may be pruned long before it.
+//! An output leaves the stored UTxO set only after it is durable here, so a crash loses none.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,7 +16,8 @@ use surge_protocol::Record;
 use crate::Database;
 use crate::error::Result;
 use crate::prune::MAX_DELETION_COUNT;
-use crate::schema::Prefix;
+use crate::reader::Reader;
+use crate::schema::{Prefix, Tables};
 
 /// The spent outputs of one block whose transaction ids have the same first byte.
 type Shard = Vec<(OutputReference, ByteVec)>;
@@ -24,8 +26,8 @@ type Shard = Vec<(OutputReference, ByteVec)>;
 /// so that no confirmation waits for reads of the UTxO set.
 #[derive(Default)]
 pub struct SpentOutputQueue {
-    /// Those blocks with the prefix of their keys, after the confirmed block that preceded the first.
-    blocks: VecDeque<(Prefix, Arc<AppliedBlock>)>,
+    /// Those blocks, after the confirmed block that preceded the first.
+    blocks: VecDeque<Arc<AppliedBlock>>,
     /// The lowest height that may have stored outputs. `None` until the node first prunes.
     min_height: Option<Height>,
 }
@@ -33,7 +35,7 @@ pub struct SpentOutputQueue {
 impl SpentOutputQueue {
     pub fn new(confirmed: Arc<AppliedBlock>) -> Self {
         Self {
-            blocks: [(Prefix::SpentOutputs, confirmed)].into(),
+            blocks: [confirmed].into(),
             min_height: None,
         }
     }
@@ -41,22 +43,23 @@ impl SpentOutputQueue {
     /// Adds the blocks that `records` have confirmed.
     pub fn add_records(&mut self, records: &[Record]) {
         for record in records {
-            let (block, prefix) = match record {
-                Record::Confirm(block) => (block, Prefix::SpentOutputs),
-                Record::SnapshotImport(import) => (&import.target, Prefix::SkippedSpentOutputs),
+            let (block, is_import) = match record {
+                Record::Confirm(block) => (block, false),
+                Record::SnapshotImport(import) => (&import.target, true),
                 _ => continue,
             };
-            if self
-                .blocks
-                .back()
-                .is_some_and(|(_, last)| last.height < block.height)
-            {
-                if self.min_height.is_none() {
+            if (self.blocks.back()).is_some_and(|last| last.height < block.height) {
+                if is_import || self.min_height.is_none() {
                     self.blocks.clear();
                 }
-                self.blocks.push_back((prefix, block.clone()));
+                self.blocks.push_back(block.clone());
             }
         }
+    }
+
+    /// Returns the height up to which no block is queued.
+    pub fn get_stored_height(&self) -> Height {
+        self.blocks.front().map_or(0, |block| block.height)
     }
 }
 
@@ -64,6 +67,57 @@ fn get_key(prefix: Prefix, height: Height, reference: &OutputReference) -> Vec<u
     let mut key = prefix.join_number(height);
     key.push(reference.transaction_id.0.0[0]);
     key
+}
+
+/// Stores `outputs` under `prefix` and `height`. They are durable after the next sync of the journal.
+pub fn store_shards(
+    tables: &Tables,
+    prefix: Prefix,
+    height: Height,
+    outputs: impl IntoIterator<Item = (OutputReference, Output)>,
+) -> Result<()> {
+    let entries = (outputs.into_iter())
+        .map(|(reference, output)| (reference, ByteVec::from(output.bytes().to_vec())));
+    let shards = entries.into_group_map_by(|(reference, _)| get_key(prefix, height, reference));
+    let mut batch = tables.engine.batch();
+    for (key, shard) in shards {
+        batch.insert(&tables.objects, key, codec::encode(&shard));
+    }
+    batch.commit()?;
+    tables.engine.maintain_keyspace(&tables.objects)
+}
+
+fn list_spent_outputs(
+    previous: &AppliedBlock,
+    block: &AppliedBlock,
+) -> Vec<(OutputReference, Output)> {
+    let get_output = previous.ledger.create_output_lookup();
+    let inputs = block.diffs().flat_map(|diff| diff.inputs());
+    Vec::from_iter(inputs.filter_map(|reference| Some((*reference, get_output(reference)?))))
+}
+
+impl Reader {
+    /// Returns whether this store has ever been open with pruning.
+    pub(crate) fn has_pruning_started(&self) -> Result<bool> {
+        let height: Option<Height> = self.get_value(&self.tables.chain, Prefix::Pruned.to_key())?;
+        Ok(height.is_some())
+    }
+
+    /// Returns the greatest height up to `max_height` that does not divide the blocks that one
+    /// snapshot has skipped. An output that they both create and spend is only in its creator's bytes.
+    pub(crate) fn find_prunable_height(&self, max_height: Height) -> Result<Height> {
+        let [first, last] = [max_height + 1, Height::MAX]
+            .map(|height| Prefix::SkippedSpentOutputs.join_number(height));
+        let key_length = first.len();
+        for entry in self.scan_range(&self.tables.objects, first..=last) {
+            let key = entry.key()?;
+            if key.len() == key_length {
+                let base_height: Option<Height> = self.get_replaceable_value(key.to_vec())?;
+                return Ok(base_height.map_or(max_height, |height| height.min(max_height)));
+            }
+        }
+        Ok(max_height)
+    }
 }
 
 impl Database {
@@ -78,7 +132,7 @@ impl Database {
         let blocks = self.spent_outputs.lock().blocks.clone();
         if let Some(output) = blocks
             .iter()
-            .find_map(|(_, block)| block.ledger.get_output(reference))
+            .find_map(|block| block.ledger.get_output(reference))
         {
             return Ok(Some(output));
         }
@@ -101,7 +155,7 @@ impl Database {
         while output.is_none()
             && let Some(key) = shards.next().map(fjall::Guard::key).transpose()?
         {
-            if key.last() == last.last() {
+            if key.len() == last.len() && key.last() == last.last() {
                 output = search_shard(key.to_vec())?;
             }
         }
@@ -111,47 +165,52 @@ impl Database {
     /// Stores the spent outputs of the queued blocks.
     pub(crate) fn store_spent_outputs(&self) -> Result<()> {
         let blocks = self.spent_outputs.lock().blocks.clone();
-        for ((_, previous), (prefix, block)) in blocks.into_iter().tuple_windows() {
-            if let Prefix::SpentOutputs = prefix {
-                let get_output = previous.ledger.create_output_lookup();
-                let inputs = block.diffs().flat_map(|diff| diff.inputs());
-                let spent =
-                    inputs.filter_map(|reference| Some((*reference, get_output(reference)?)));
-                self.store_shards(prefix, block.height, spent)?;
-            } else {
-                let spent = (previous.ledger.iter_outputs())
-                    .merge_join_by(block.ledger.iter_outputs(), |left, right| {
-                        left.0.cmp(&right.0)
-                    })
-                    .filter_map(EitherOrBoth::just_left);
-                for (_, shard) in
-                    &spent.chunk_by(|(reference, _)| get_key(prefix, block.height, reference))
-                {
-                    self.store_shards(prefix, block.height, shard)?;
-                }
-            }
-            (self.spent_outputs.lock().blocks).retain(|(_, queued)| queued.height >= block.height);
+        for (previous, block) in blocks.into_iter().tuple_windows() {
+            let spent = list_spent_outputs(&previous, &block);
+            self.run_writer(|writer, _, _| {
+                store_shards(&writer.tables, Prefix::SpentOutputs, block.height, spent)
+            })?;
+            (self.spent_outputs.lock().blocks).retain(|queued| queued.height >= block.height);
         }
         Ok(())
     }
 
-    fn store_shards(
+    /// Stores the spent outputs of all blocks up to `target`. Call it before the import of that
+    /// block, which deletes the previous UTxO set.
+    pub(crate) fn store_skipped_spent_outputs(
         &self,
-        prefix: Prefix,
-        height: Height,
-        outputs: impl Iterator<Item = (OutputReference, Output)>,
+        tables: &Tables,
+        target: &AppliedBlock,
     ) -> Result<()> {
-        let entries =
-            outputs.map(|(reference, output)| (reference, ByteVec::from(output.bytes().to_vec())));
-        let shards = entries.into_group_map_by(|(reference, _)| get_key(prefix, height, reference));
-        self.run_writer(|writer, _, _| {
-            let (tables, mut batch) = (&writer.tables, writer.tables.engine.batch());
-            for (key, shard) in shards {
-                batch.insert(&tables.objects, key, codec::encode(&shard));
-            }
-            batch.commit()?;
-            tables.engine.maintain_keyspace(&tables.objects)
-        })
+        let queue = self.spent_outputs.lock();
+        let (blocks, is_pruning) = (queue.blocks.clone(), queue.min_height.is_some());
+        drop(queue);
+        let Some(base) = (blocks.back()).filter(|base| is_pruning && base.height < target.height)
+        else {
+            return Ok(());
+        };
+        for (previous, block) in blocks.iter().tuple_windows() {
+            let spent = list_spent_outputs(previous, block);
+            store_shards(tables, Prefix::SpentOutputs, block.height, spent)?;
+        }
+        let prefix = Prefix::SkippedSpentOutputs;
+        let spent = (base.ledger.iter_outputs())
+            .merge_join_by(target.ledger.iter_outputs(), |left, right| {
+                left.0.cmp(&right.0)
+            })
+            .filter_map(EitherOrBoth::just_left);
+        for (_, shard) in
+            &spent.chunk_by(|(reference, _)| get_key(prefix, target.height, reference))
+        {
+            store_shards(tables, prefix, target.height, shard)?;
+        }
+        let mut batch = tables.engine.batch();
+        batch.insert(
+            &tables.objects,
+            prefix.join_number(target.height),
+            codec::encode(&base.height),
+        );
+        Ok(batch.commit()?)
     }
 
     /// Deletes some of the outputs that pruned blocks have spent. The first call starts the queue.

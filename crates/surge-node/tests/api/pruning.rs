@@ -244,3 +244,117 @@ async fn a_pruned_node_serves_the_datum_of_an_output_that_a_retained_block_spend
     let path = format!("/api/v0/scripts/datum/{hash}/cbor");
     assert_eq!(fixture.get_json(&path).await, json!({"cbor": "07"}));
 }
+
+#[tokio::test]
+async fn a_crash_keeps_the_spent_outputs_of_the_newest_confirmed_block() {
+    let mut fixture = Fixture::start_with_admin_token().await;
+    let parent = fixture.network.create_payment(0);
+    let child = fixture.network.create_child(&parent);
+    fixture.include_transactions(&[&parent]);
+    fixture.prune_all_blocks().await;
+    fixture.include_transactions(&[&child]);
+    fixture.confirm_blocks(1);
+    // A backup has what a crash leaves on disk.
+    let directory = fixture.copy_data_directory().await;
+    let fixture =
+        Fixture::start_in_directory(fixture.network, ApiConfig::default(), directory).await;
+    let status = fixture
+        .get_status_code(&format!("/api/v0/txs/{}/utxos", child.id()))
+        .await;
+    assert_ne!(status, 410, "the input of a retained transaction is pruned");
+}
+
+#[tokio::test]
+async fn a_pruned_node_keeps_an_output_that_one_snapshot_created_and_spent() {
+    let mut fixture = Fixture::start().await;
+    fixture.database.prune_history(1).unwrap();
+    let parent = fixture.network.create_payment(0);
+    let child = fixture.network.create_child(&parent);
+    fixture.include_transactions(&[&parent]);
+    fixture.include_transactions(&[&child]);
+    let blocks = std::mem::take(&mut fixture.view.unconfirmed);
+    let import = create_snapshot_import(&fixture.network.config, &fixture.view.confirmed, &blocks);
+    fixture.view.confirmed = import.target.clone();
+    fixture
+        .database
+        .write(&[Record::SnapshotImport(import)])
+        .unwrap();
+    for block in blocks {
+        let data = BlockData {
+            height: block.height,
+            body: block.body.clone(),
+            endorser_blocks: Vec::new(),
+        };
+        fixture
+            .database
+            .write(&[Record::IndexSnapshotBlock(data)])
+            .unwrap();
+    }
+    fixture.publish_view();
+    fixture.database.prune_history(1).unwrap();
+    let status = fixture
+        .get_status_code(&format!("/api/v0/txs/{}/utxos", child.id()))
+        .await;
+    assert_ne!(status, 410, "the input of a retained transaction is pruned");
+
+    fixture.include_transactions(&[]);
+    fixture.confirm_blocks(1);
+    fixture.database.prune_history(1).unwrap();
+    assert_eq!(
+        fixture
+            .database
+            .read()
+            .unwrap()
+            .get_pruned_height()
+            .unwrap(),
+        2
+    );
+}
+
+#[tokio::test]
+async fn a_crash_keeps_the_spent_outputs_of_more_blocks_than_one_run_takes() {
+    let mut fixture = Fixture::start_with_admin_token().await;
+    let parent = fixture.network.create_payment(0);
+    let child = fixture.network.create_child(&parent);
+    let grandchild = fixture.network.create_child(&child);
+    fixture.include_transactions(&[&parent]);
+    fixture.prune_all_blocks().await;
+    fixture.include_transactions(&[&child]);
+    fixture.include_transactions(&[&grandchild]);
+    (0..38).for_each(|_| fixture.include_transactions(&[]));
+    for _ in 0..40 {
+        fixture.confirm_blocks(1);
+        fixture.database.sync().unwrap();
+    }
+    let paths = [&child, &grandchild].map(|spender| format!("/api/v0/txs/{}/utxos", spender.id()));
+    let expected = [
+        fixture.get_json(&paths[0]).await,
+        fixture.get_json(&paths[1]).await,
+    ];
+    let directory = fixture.copy_data_directory().await;
+    let fixture =
+        Fixture::start_in_directory(fixture.network, ApiConfig::default(), directory).await;
+    assert_eq!(fixture.get_json(&paths[0]).await, expected[0]);
+    fixture.database.prune_history(39).unwrap();
+    assert_eq!(fixture.get_status_code(&paths[0]).await, 410);
+    assert_eq!(fixture.get_json(&paths[1]).await, expected[1]);
+}
+
+#[tokio::test]
+async fn a_crash_after_a_snapshot_import_keeps_the_outputs_that_its_blocks_spent() {
+    let mut fixture = Fixture::start_with_admin_token().await;
+    let parent = fixture.network.create_payment(0);
+    let child = fixture.network.create_child(&parent);
+    fixture.include_transactions(&[&parent]);
+    fixture.prune_all_blocks().await;
+    fixture.include_transactions(&[&child]);
+    let blocks = fixture.skip_unconfirmed_blocks();
+    let directory = fixture.copy_data_directory().await;
+    let fixture =
+        Fixture::start_in_directory(fixture.network, ApiConfig::default(), directory).await;
+    fixture.backfill_block(&blocks[0]).await;
+    let description = fixture
+        .get_json(&format!("/api/v0/txs/{}/utxos", child.id()))
+        .await;
+    assert_eq!(description["inputs"][0]["tx_hash"], json!(parent.id()));
+}

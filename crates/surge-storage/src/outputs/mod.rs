@@ -16,6 +16,7 @@ mod tasks;
 mod tests;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use surge_consensus::{AppliedBlock, Height};
 
@@ -67,6 +68,13 @@ impl OutputStore {
         self.request_update();
     }
 
+    /// Keeps the runs from advancing beyond `height`, up to which the spent outputs are durable.
+    pub fn set_max_flush_height(&self, height: Height) {
+        if self.shared.max_flush_height.swap(height, Ordering::Relaxed) < height {
+            self.request_update();
+        }
+    }
+
     /// Call it when a skipped block has been indexed.
     pub fn request_update(&self) {
         if let Some(updater) = &self.updater {
@@ -78,7 +86,7 @@ impl OutputStore {
     #[cfg(test)]
     pub fn request_flush(&self, height: Height) {
         let flush_height = &self.shared.flush_height;
-        flush_height.store(height, std::sync::atomic::Ordering::Relaxed);
+        flush_height.store(height, Ordering::Relaxed);
         self.request_update();
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use foldhash::HashSet;
 use parking_lot::Mutex;
 use surge_consensus::{AppliedBlock, Height};
 use surge_ledger::LedgerState;
@@ -14,7 +15,8 @@ use crate::error::{Result, StorageError};
 use crate::locations::write_locations;
 use crate::reader::Reader;
 use crate::runs::{RunBuilder, RunList};
-use crate::schema::Tables;
+use crate::schema::{Prefix, Tables};
+use crate::spent_outputs::store_shards;
 
 /// Confirmed deltas stay in memory, as layers of the ledger, until they reach this size.
 const MAX_UNFLUSHED_BYTES: usize = 8 << 20;
@@ -34,6 +36,8 @@ pub struct SharedState {
     deltas: Mutex<Vec<Delta>>,
     /// The deltas up to this height are flushed however small they are.
     pub flush_height: AtomicU64,
+    /// No delta above this height is flushed.
+    pub max_flush_height: AtomicU64,
     /// The error of a task, until the writer takes it.
     pub error: Mutex<Option<StorageError>>,
 }
@@ -61,13 +65,44 @@ impl SharedState {
             states: Mutex::default(),
             deltas: Mutex::default(),
             flush_height: AtomicU64::new(confirmed_height),
+            max_flush_height: AtomicU64::new(confirmed_height),
             error: Mutex::default(),
         };
+        let is_pruning = reader.has_pruning_started()?;
         for height in progress.height + 1..=confirmed_height {
-            shared.deltas.lock().push(reader.read_delta(height)?);
+            let delta = reader.read_delta(height)?;
+            if is_pruning {
+                shared.store_spent_outputs(&delta)?;
+            }
+            shared.deltas.lock().push(delta);
             shared.flush_deltas()?;
         }
         Ok(shared)
+    }
+
+    /// Durably stores the outputs that `delta`, which follows the unflushed ones, spends. The node
+    /// may have stopped before its pruning task did.
+    fn store_spent_outputs(&self, delta: &Delta) -> Result<()> {
+        let mut inputs = HashSet::from_iter(delta.diffs.iter().flat_map(|diff| diff.inputs()));
+        if inputs.is_empty() {
+            return Ok(());
+        }
+        let (table, unflushed) = (self.get_version().table, self.deltas.lock());
+        let created =
+            (unflushed.iter().flat_map(|delta| &delta.diffs)).flat_map(|diff| diff.created());
+        let mut spent: Vec<_> = created
+            .filter(|(reference, _)| inputs.remove(reference))
+            .map(|(reference, output)| (reference, output.to_output()))
+            .collect();
+        for reference in inputs {
+            spent.extend(
+                table
+                    .find_output(reference)?
+                    .map(|(_, output)| (*reference, output)),
+            );
+        }
+        store_shards(&self.tables, Prefix::SpentOutputs, delta.height, spent)?;
+        self.tables.engine.sync_journal()
     }
 
     pub fn get_version(&self) -> Version {
@@ -111,6 +146,9 @@ impl SharedState {
         let Some((&Delta { height, .. }, count)) = deltas.iter().zip(1..).find(is_last) else {
             return Ok(false);
         };
+        if height > self.max_flush_height.load(Ordering::Relaxed) {
+            return Ok(false);
+        }
         deltas.truncate(count);
         self.append_runs(false, |progress, change, locations| {
             progress.height = height;
