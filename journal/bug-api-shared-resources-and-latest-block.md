@@ -12,5 +12,5 @@
 
 **Cost.** Evaluation decodes its transaction twice. A cut-off node answers 503 for `/blocks/latest`; `/v1/status` still names its tip.
 
-**Tests.** `no_route_asserts_an_absence_without_evidence` failed before the third fix. The first two change only timing, and have
-no test of their own.
+**Tests.** `no_route_asserts_an_absence_without_evidence` failed before the third fix. With the first two
+reverted, `scripts_run_without_a_lock_on_the_pending_view` and `responses_share_one_buffer_with_the_openapi_document` fail.

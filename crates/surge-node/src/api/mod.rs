@@ -40,6 +40,8 @@ mod scripts;
 mod server;
 mod state;
 mod submit;
+#[cfg(test)]
+mod testing;
 mod transaction_status;
 mod v1;
 

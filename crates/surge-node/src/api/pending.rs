@@ -61,6 +61,11 @@ impl PendingTransactions {
         RwLockWriteGuard::downgrade(view)
     }
 
+    #[cfg(test)]
+    pub fn is_view_locked(&self) -> bool {
+        self.view.is_locked()
+    }
+
     fn update_view(&self, view: &mut PendingView) {
         let changes = std::mem::take(&mut *self.unapplied.lock());
         changes

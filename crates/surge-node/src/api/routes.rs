@@ -116,3 +116,37 @@ async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
         state.metrics.encode(),
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use axum::body::{Body, to_bytes};
+    use axum::http::Request;
+    use hyper::service::Service;
+    use hyper_util::service::TowerToHyperService;
+
+    use super::*;
+    use crate::api::{ApiConfig, testing::create_state};
+
+    /// The route has no rate limit, so a request must not serialize or copy the document.
+    #[tokio::test]
+    async fn responses_share_one_buffer_with_the_openapi_document() {
+        let (state, _, _directory) = create_state();
+        let (submitter, _) = Submitter::new(state.clone());
+        let access = Arc::new(RwLock::new(AccessControl::new(&ApiConfig::default())));
+        let router = TowerToHyperService::new(create_router(
+            state,
+            submitter,
+            access,
+            Arc::new(ClientQuotas::new()),
+        ));
+        let get_document = async || {
+            let request = Request::get("/openapi.json").body(Body::empty()).unwrap();
+            let response = router.call(request).await.unwrap();
+            assert_eq!(response.status(), StatusCode::OK);
+            to_bytes(response.into_body(), usize::MAX).await.unwrap()
+        };
+        let (first, second) = (get_document().await, get_document().await);
+        assert!(first.starts_with(b"{\"openapi\""));
+        assert_eq!(first.as_ptr(), second.as_ptr());
+    }
+}
