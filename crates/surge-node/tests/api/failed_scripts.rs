@@ -236,6 +236,45 @@ async fn a_failed_script_has_only_collateral_inputs_and_is_no_run_of_its_script(
     assert_eq!(json!([runs, roles]), json!([[], [true]]));
 }
 
+#[tokio::test]
+async fn a_pruned_node_lists_the_runs_of_a_script_unless_one_of_them_is_pruned() {
+    let mut fixture = Fixture::start().await;
+    // `(lam _ (con unit ()))`, which always succeeds.
+    let bytes = [0x45, 0x01, 0x01, 0x00, 0x24, 0x99];
+    let hash = Script::from_plutus(Language::V3, &bytes).hash();
+    let address = Address::new(TEST_NETWORK_ID, Credential::Script(hash), None);
+    let locked = Output::new(&address, &surge_ledger::Value::from_coin(20_000_000));
+    let builder = fixture.network.begin_payment(0).add_output(locked.clone());
+    let lock = fixture.network.sign_transaction(builder);
+    fixture.wait_for_history(&address, &[]).await;
+    fixture.include_transactions(&[&lock]);
+    fixture.prune_all_blocks().await;
+
+    let pointer = RedeemerPointer {
+        tag: RedeemerTag::Spend,
+        index: 0,
+    };
+    let units = ExUnits {
+        memory: 100_000,
+        steps: 200_000_000,
+    };
+    let builder = TransactionBuilder::new()
+        .add_input(lock.id().get_output_reference(0), &locked)
+        .add_plutus_script(Language::V3, &bytes)
+        .set_redeemer(pointer, &[0], units)
+        .add_collateral(fixture.network.funds[1].0);
+    let spend = fixture.network.sign_transaction(builder);
+    fixture.include_transactions(&[&spend]);
+    let path = format!("/api/v0/scripts/{hash}/redeemers");
+    for order in ["asc", "desc"] {
+        fixture
+            .assert_history(&format!("{path}?order={order}"), &[&spend])
+            .await;
+    }
+    fixture.prune_all_blocks().await;
+    assert_eq!(fixture.get_status_code(&path).await, 410);
+}
+
 /// Commit 2b63fc7 confirmed and pruned this spend of a failing script. Its body has no output, so its
 /// collateral return is output 0.
 #[tokio::test]

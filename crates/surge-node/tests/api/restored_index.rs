@@ -210,6 +210,10 @@ async fn an_asset_in_a_legacy_index_is_served_unless_its_newest_mint_is_pruned()
     assert_eq!(fixture.get_status_code(&path).await, 410);
     fixture.include_transactions(&[&later]);
     assert_eq!(fixture.get_json(&path).await["quantity"], "30");
+    assert_eq!(
+        fixture.get_json(&path).await["onchain_metadata_pruned"],
+        true
+    );
 }
 
 #[tokio::test]

@@ -39,6 +39,9 @@ struct AssetDescription {
     fields: Value,
     /// It can be nested more deeply than the parser of a [`Value`] allows.
     onchain_metadata: Option<Box<RawValue>>,
+    /// Whether `onchain_metadata` is null because a mint that may have it is pruned.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    onchain_metadata_pruned: bool,
 }
 
 /// Returns the supply and the on-chain metadata of an asset.
@@ -53,7 +56,7 @@ pub async fn describe_asset(
         let (mut quantity, mut mint_count) = (quantity.unwrap_or(0), 0_u64);
         // The mints that may have the newest metadata, oldest first.
         let mut candidates = VecDeque::new();
-        let mut is_newest_mint_legacy = false;
+        let mut newest_mint_if_legacy = None;
         for mint in chain
             .request_history(&client)?
             .iter_matches(&Term::Mint(asset.clone()))?
@@ -67,7 +70,7 @@ pub async fn describe_asset(
             if mint.quantity <= 0 {
                 continue;
             }
-            is_newest_mint_legacy = mint.token_metadata.is_none();
+            newest_mint_if_legacy = mint.token_metadata.is_none().then_some(mint.location);
             match mint.token_metadata {
                 Some((0, _)) => continue,
                 Some(_) => candidates.clear(),
@@ -78,9 +81,20 @@ pub async fn describe_asset(
             candidates.push_back(mint);
         }
         let first_id = first_id.ok_or_else(|| report_unknown_asset(&asset))?;
+        let mut onchain_metadata_pruned = false;
         let (metadata, standard) = match find_cip68_metadata(chain, &asset) {
             Some((metadata, standard)) => (Some(metadata.to_string()), Some(standard)),
-            None => find_cip25_metadata(chain, candidates, is_newest_mint_legacy, &asset)?.unzip(),
+            None => match find_cip25_metadata(chain, candidates, &asset) {
+                // Earlier releases read only the newest mint, and so served the other fields.
+                Err(error) if error.status == StatusCode::GONE => {
+                    if let Some(location) = newest_mint_if_legacy {
+                        chain.get_transaction_at(location)?;
+                    }
+                    onchain_metadata_pruned = true;
+                    (None, None)
+                }
+                result => result?.unzip(),
+            },
         };
         let fields = json!({
             "asset": asset.to_string(),
@@ -100,6 +114,7 @@ pub async fn describe_asset(
         Ok(AssetDescription {
             fields,
             onchain_metadata,
+            onchain_metadata_pruned,
         })
     };
     state.query_json(QueryClass::History, describe).await
@@ -143,21 +158,15 @@ fn compute_fingerprint(asset: &AssetId) -> String {
 
 /// Returns the newest metadata among `mints`, and the name of its standard.
 ///
-/// The search ends at a pruned legacy mint, which an earlier release indexed without its metadata.
-/// It fails with 410 only if that is the asset's newest mint.
+/// It fails with 410 at a pruned legacy mint, which an earlier release indexed without its metadata.
 fn find_cip25_metadata(
     chain: &Chain,
     mints: VecDeque<Match>,
-    is_newest_mint_legacy: bool,
     asset: &AssetId,
 ) -> ApiResult<Option<(String, String)>> {
-    for (index, mint) in mints.into_iter().rev().enumerate() {
-        let is_newest = is_newest_mint_legacy && index == 0;
+    for mint in mints.into_iter().rev() {
         let entry = match mint.token_metadata {
-            None => match chain.get_transaction_at(mint.location) {
-                Err(error) if error.status == StatusCode::GONE && !is_newest => break,
-                transaction => MintMetadata::new(&*transaction?).find_entry(asset),
-            },
+            None => MintMetadata::new(&*chain.get_transaction_at(mint.location)?).find_entry(asset),
             entry => entry,
         };
         if let Some((version, json)) = entry {

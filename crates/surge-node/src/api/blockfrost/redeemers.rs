@@ -9,7 +9,7 @@ use axum::response::Response;
 use itertools::{Either, Itertools};
 use serde_json::{Value, json};
 use surge_crypto::{Hash28, Hash32};
-use surge_ledger::{Credential, RedeemerTag, VerifiedTransaction};
+use surge_ledger::{RedeemerTag, VerifiedTransaction};
 use surge_protocol::TransactionLocation;
 
 use super::Paging;
@@ -21,7 +21,7 @@ use crate::api::paths::TransactionPath;
 use crate::api::routes::SharedState;
 use crate::api::state::QueryClass;
 
-/// The history index does not tell a payment to a script from a run of it, so a search reads both.
+/// A search passes every payment to a script, and reads every run of it, up to its page.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the redeemers of `transaction`, or only those of `script_hash`.
@@ -76,20 +76,22 @@ pub async fn list_script_redeemers(
     Query(paging): Query<Paging>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
-        let (history, credential) = (chain.request_history(&client)?, Credential::Script(hash));
-        let (start, is_reversed, mut lists) = (Instant::now(), paging.is_reversed(), Vec::new());
-        for term in [
-            Term::Payment(credential),
-            Term::Stake(credential),
-            Term::PolicyMint(hash),
-        ] {
+        let history = chain.request_history(&client)?;
+        let (start, is_reversed) = (Instant::now(), paging.is_reversed());
+        let iter_positions = |term| {
             let positions = (history.iter_matches(&term)?)
                 .map_ok(|found| (found.location.height, found.location.index));
-            lists.push(match is_reversed {
+            ApiResult::Ok(match is_reversed {
                 false => Either::Left(positions),
                 true => Either::Right(positions.rev()),
-            });
-        }
+            })
+        };
+        let lists: Vec<_> = Term::list_for_script(hash)
+            .into_iter()
+            .map(iter_positions)
+            .try_collect()?;
+        // A subsequence of `positions`, whose transactions need not be read, and so may be pruned.
+        let mut unexecuted = iter_positions(Term::UnexecutedScript(hash))?.peekable();
         let positions = (lists.into_iter())
             .kmerge_by(|left, right| match (left, right) {
                 (Ok(left), Ok(right)) => left != right && (left > right) == is_reversed,
@@ -104,6 +106,10 @@ pub async fn list_script_redeemers(
                 return Err(ApiError::new(StatusCode::GATEWAY_TIMEOUT, message));
             }
             let (height, index) = position?;
+            let is_next = |next: &ApiResult<_>| !matches!(next, Ok(next) if *next != (height, index));
+            if unexecuted.next_if(is_next).transpose()?.is_some() {
+                return Ok(Vec::new());
+            }
             let transaction = chain.get_transaction_at(TransactionLocation { height, index })?;
             match transaction.is_valid() {
                 true => describe_redeemers(chain, &transaction, Some(hash)),

@@ -1,12 +1,13 @@
 //! The search terms that each transaction of a block matches.
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use surge_crypto::{Hash28, Hash32, codec};
 use surge_ledger::{
-    Address, AssetId, Credential, Datum, Output, OutputKey, OutputReference, StakeAction,
+    Address, AssetId, Credential, Datum, Output, OutputKey, OutputReference, StakeAction, Value,
     VerifiedTransaction,
 };
 use surge_storage::{IndexedBlock, Posting, PostingAmount, Totals};
@@ -35,6 +36,9 @@ pub enum Term {
     Script(Hash28),
     /// It contains the datum.
     Datum(Hash32),
+    /// It matches a term of [`Term::list_for_script`], but is no successful run of that Plutus script.
+    /// Absent for the blocks that a release without this term indexed.
+    UnexecutedScript(Hash28),
 }
 
 impl From<OutputKey> for Term {
@@ -65,6 +69,7 @@ impl Term {
             Self::Registration(credential) => (8, codec::encode(credential)),
             Self::Script(hash) => (9, hash.0.to_vec()),
             Self::Datum(hash) => (10, hash.0.to_vec()),
+            Self::UnexecutedScript(hash) => (12, hash.0.to_vec()),
         };
         bytes.push(tag);
         Hash28::digest(&bytes)
@@ -78,6 +83,26 @@ impl Term {
         ]
         .into_iter()
         .chain(stake)
+    }
+
+    /// Returns the terms of which each run of the script `hash` matches at least one.
+    pub fn list_for_script(hash: Hash28) -> [Self; 3] {
+        let credential = Credential::Script(hash);
+        [
+            Self::Payment(credential),
+            Self::Stake(credential),
+            Self::PolicyMint(hash),
+        ]
+    }
+
+    /// The inverse of [`Self::list_for_script`].
+    fn get_script_hash(&self) -> Option<Hash28> {
+        match *self {
+            Self::Payment(Credential::Script(hash))
+            | Self::Stake(Credential::Script(hash))
+            | Self::PolicyMint(hash) => Some(hash),
+            _ => None,
+        }
     }
 
     pub fn list_for_asset(asset: AssetId) -> [Self; 2] {
@@ -112,6 +137,7 @@ pub fn index_block(
     let mut created = HashMap::<OutputReference, Address>::default();
     for (transaction, transaction_index) in transactions.iter().zip(0..) {
         let mut terms = TransactionTerms::default();
+        let mut owners = Vec::new();
         for reference in transaction.inputs() {
             let address = match created.remove(reference) {
                 Some(address) => address,
@@ -120,7 +146,8 @@ pub fn index_block(
                     get_owner(reference)?
                 }
             };
-            terms.extend(Term::iter_for_address(address));
+            terms.extend(Term::iter_for_address(address.clone()));
+            owners.push((*reference, address));
         }
         for (reference, output) in transaction.iter_outputs() {
             let output = output.to_output();
@@ -128,6 +155,7 @@ pub fn index_block(
             created.insert(reference, output.address());
         }
         terms.add_contents(transaction);
+        terms.add_unexecuted_scripts(transaction, &owners);
         postings.extend(terms.0.into_iter().map(|(term, amount)| Posting {
             term: term.compute_hash(),
             transaction_index,
@@ -189,6 +217,33 @@ impl TransactionTerms {
         if let Some(datum @ Datum::Inline(_)) = output.datum() {
             self.extend([Term::Datum(datum.hash())]);
         }
+    }
+
+    /// Call it after all other terms have been added. `owners` has the address of each input.
+    fn add_unexecuted_scripts(
+        &mut self,
+        transaction: &VerifiedTransaction,
+        owners: &[(OutputReference, Address)],
+    ) {
+        // Only an input's address decides which script runs.
+        let resolve_input = |input: &OutputReference| {
+            let owner = owners.iter().find(|(reference, _)| reference == input);
+            owner
+                .map(|(_, address)| Output::new(address, &Value::from_coin(0)))
+                .ok_or(())
+        };
+        let runs = match transaction.is_valid() {
+            true => transaction.list_script_runs(resolve_input),
+            false => Ok(Vec::new()),
+        };
+        let Ok(runs) = runs else { return };
+        let hashes = (self.0.iter().filter_map(|(term, _)| term.get_script_hash()))
+            .filter(|hash| runs.iter().all(|run| run.script_hash != *hash));
+        self.extend(
+            BTreeSet::from_iter(hashes)
+                .into_iter()
+                .map(Term::UnexecutedScript),
+        );
     }
 
     fn add_amount(&mut self, term: Term, quantity: i64, asset_name: Vec<u8>) {
