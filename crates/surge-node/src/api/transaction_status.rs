@@ -35,9 +35,19 @@ impl Chain<'_> {
             (query.get_or_insert_with(|| self.state.begin_pending_query(&view)))
                 .describe_transaction(id)
         };
-        let reports = ids.iter().zip(statuses).map(|(&id, status)| {
+        let reports = ids.iter().zip(statuses).map(|(&id, mut status)| {
             let detail = match status {
-                TransactionStatus::Pending => Some(describe(id).unwrap_or_default()),
+                TransactionStatus::Pending => match describe(id) {
+                    // It may be only on disk, or be suspended only for lack of a verdict.
+                    None
+                    | Some(PendingDetail {
+                        is_suspended: true, ..
+                    }) if !view.is_complete() => {
+                        status = TransactionStatus::Unavailable;
+                        None
+                    }
+                    detail => Some(detail.unwrap_or_default()),
+                },
                 TransactionStatus::Unknown => describe(id),
                 _ => None,
             };

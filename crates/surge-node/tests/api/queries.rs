@@ -289,6 +289,26 @@ async fn pending_route_asserts_no_absence_until_the_admissions_are_read_back() {
 }
 
 #[tokio::test]
+async fn status_claims_no_pending_details_until_the_admissions_are_read_back() {
+    let mut fixture = Fixture::start().await;
+    let payment = fixture.network.create_payment(0);
+    fixture.write_admission(&payment, AdmissionStatus::Pending);
+    let branch = BranchView::new(&fixture.view.tip().ledger, Vec::new());
+    let mut change = PendingChange::from_admitted(
+        fixture.view.clone().into(),
+        branch.into(),
+        std::iter::empty(),
+    );
+    change.is_complete = false;
+    fixture.notify(Notification::PendingChanged(change));
+    let path = format!("/v1/transactions/{}", payment.id());
+    assert_eq!(fixture.get_status_code(&path).await, 503);
+    fixture.admitted.push(payment);
+    fixture.publish_view();
+    assert_eq!(fixture.get_json(&path).await["suspended"], false);
+}
+
+#[tokio::test]
 async fn view_from_before_a_suspension_answers_503() {
     let fixture = Fixture::start().await;
     let path = format!("/v1/transactions/{}", "00".repeat(32));

@@ -9,7 +9,7 @@ use super::{
     admission::OVERLOADED,
     fees,
     local::{Entry, LocalTransactions, Rank, Stage},
-    pending::{ListedTransactions, TrackedTransactions, WorkExhausted},
+    pending::{BundleIndex, ListedTransactions, TrackedTransactions, WorkExhausted},
     validation::{Ancestors, Purpose, TraversalBudget},
 };
 use crate::SubmitError;
@@ -119,7 +119,7 @@ impl Mempool {
         let replaced = self
             .validator
             .run_traversal(now, Purpose::Admission, |budget| {
-                sum_unsent_fees(&self.local, rival_ids, budget)
+                sum_unsent_fees(&self.local, self.pool.index(), rival_ids, budget)
             });
         let Some((count, replaced_fee)) = replaced.map_err(|WorkExhausted| OVERLOADED)? else {
             return Ok(Err(
@@ -152,12 +152,15 @@ enum Precedence {
 /// may hold one of them.
 fn sum_unsent_fees(
     local: &LocalTransactions,
+    bundles: &BundleIndex,
     mut ids: IndexSet<TransactionId>,
     budget: &mut TraversalBudget,
 ) -> Result<Option<(usize, Coin)>, WorkExhausted> {
     let (mut count, mut total_fee) = (0, 0);
     while let Some(entry) = ids.get_index(count).and_then(|id| local.get_entry(id)) {
-        if entry.may_be_on_network() {
+        // An entry does not record a bundle that arrived before its admission, or during a suspension.
+        if entry.may_be_on_network() || bundles.iter_copies(entry.transaction.id()).next().is_some()
+        {
             return Ok(None);
         }
         for child in local.iter_children(entry.transaction.id()) {

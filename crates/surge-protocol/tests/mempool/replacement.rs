@@ -231,3 +231,17 @@ fn a_replacement_is_revived_although_the_root_of_its_long_ancestry_has_an_expire
         assert!(bids.iter().all(|bid| node.get_expiry(bid).is_some()));
     }
 }
+
+#[test]
+fn a_payment_in_the_bundle_of_another_node_cannot_be_replaced() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payment = network.create_payment(0);
+    node.receive_transactions(std::slice::from_ref(&payment));
+    node.submit_transaction(&payment).unwrap();
+    let result = node.submit_transaction(&create_bid(&network, 0, 200));
+    assert!(
+        matches!(result, Err(SubmitError::Conflict(_))),
+        "{result:?}"
+    );
+}

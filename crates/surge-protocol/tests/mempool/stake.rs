@@ -444,3 +444,30 @@ fn the_bundled_ancestors_of_a_payment_are_checked_after_a_due_epoch_transition()
     node.submit_transaction(&child).unwrap();
     assert_eq!(node.list_pending().len(), 3);
 }
+
+#[test]
+fn the_feed_follows_an_epoch_transition_before_its_first_block() {
+    let (mut node, [withdrawal, zero_withdrawal]) = create_withdrawals_at_epoch_start();
+    let (network, epoch_start_time) = (node.network.clone(), node.effects.now);
+    let builder =
+        (network.begin_payment(1)).add_stake_action(zero_withdrawal.stake_actions()[0].clone());
+    let keys = [&network.wallet_key, &network.pools[0].cold_key];
+    let built = builder.build(
+        &network.genesis.parameters.ledger,
+        &network.wallet_address,
+        &keys,
+    );
+    let stale = surge_ledger::verify_transaction(&built.unwrap().bytes).unwrap();
+    node.effects.now = epoch_start_time - STEP;
+    node.receive_transactions(&[stale.clone(), withdrawal.clone()]);
+    let mut subscriber = crate::feed::Subscriber::new(&node);
+    for expected in [stale, withdrawal] {
+        subscriber.read_events(&mut node);
+        assert_eq!(node.list_pending(), [expected.id()]);
+        assert!(
+            subscriber.pending.keys().eq(&[expected.id()]),
+            "the feed differs from the list"
+        );
+        node.effects.now = epoch_start_time;
+    }
+}

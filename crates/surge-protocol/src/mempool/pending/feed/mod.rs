@@ -17,7 +17,7 @@ use indexmap::IndexSet;
 use itertools::{EitherOrBoth, Itertools};
 use surge_consensus::{AppliedBlock, ChainConfig, Height, Timestamp};
 use surge_ledger::{
-    Address, LedgerBatch, Output, OutputReference, Slot, TransactionError, TransactionId,
+    Address, Epoch, LedgerBatch, Output, OutputReference, Slot, TransactionError, TransactionId,
     VerifiedTransaction, restore_transaction,
 };
 
@@ -84,6 +84,8 @@ impl FeedEvent {
 #[derive(Debug)]
 pub struct PendingFeed {
     views: Views,
+    /// The epoch of the previous update.
+    epoch: Epoch,
     tracked: BTreeMap<u64, Tracked>,
     groups: BTreeMap<u64, Group>,
     graph: DependencyGraph,
@@ -99,6 +101,7 @@ impl PendingFeed {
         let branch = Arc::new(BranchView::new(&chain.tip().ledger, Vec::new()));
         Self {
             views: Views { chain, branch },
+            epoch: view.views.get_context().epoch,
             tracked: BTreeMap::new(),
             groups: BTreeMap::new(),
             graph: DependencyGraph::default(),
@@ -119,6 +122,8 @@ impl PendingFeed {
             *self = Self::new(view);
             events.push(FeedEvent::Reset);
         }
+        let epoch = config.get_epoch(slot);
+        let has_new_epoch = mem::replace(&mut self.epoch, epoch) != epoch;
         let mut update = Update {
             candidates: self.collect_changed_ids(view),
             feed: self,
@@ -132,6 +137,13 @@ impl PendingFeed {
         if (update.candidates.iter()).any(|id| update.feed.missing_ids.contains(id)) {
             let ids = mem::take(&mut update.feed.missing_ids);
             update.select_uncommitted(ids);
+        }
+        // Rewards and pools change with the slot, even without a block.
+        if has_new_epoch {
+            update
+                .candidates
+                .extend(update.feed.withheld.iter_rejected_ids());
+            update.retract_invalid(VerifiedTransaction::has_stake_actions);
         }
         update.examine_candidates();
         update
@@ -366,12 +378,17 @@ impl Update<'_> {
             .extend(self.feed.withheld.select_retries(&batches));
         let has_new_tip = !change.new.blocks.is_empty() || !change.old.blocks.is_empty();
         let tip_slot = self.view.chain().tip().slot;
-        let affected = self.feed.graph.list_transactions(|entry| {
-            let transaction = &entry.pending.transaction;
-            !entry.is_selected
-                && (transaction.ttl().is_some_and(|ttl| ttl <= tip_slot)
-                    || has_new_tip && transaction.has_stake_actions()
-                    || batches.iter().any(|batch| batch.affects(transaction)))
+        self.retract_invalid(|transaction| {
+            transaction.ttl().is_some_and(|ttl| ttl <= tip_slot)
+                || has_new_tip && transaction.has_stake_actions()
+                || batches.iter().any(|batch| batch.affects(transaction))
+        });
+    }
+
+    /// Revalidates the unselected transactions for which `is_affected` returns true.
+    fn retract_invalid(&mut self, is_affected: impl Fn(&VerifiedTransaction) -> bool) {
+        let affected = (self.feed.graph).list_transactions(|entry| {
+            !entry.is_selected && is_affected(&entry.pending.transaction)
         });
         for pending in affected {
             let transaction = &pending.transaction;

@@ -44,6 +44,13 @@ impl WithheldTransactions {
             .map_while(move |(id, child)| child.filter(|_| *id == parent))
     }
 
+    /// Iterates over the transactions that have all their inputs, but break another rule.
+    pub fn iter_rejected_ids(&self) -> impl Iterator<Item = TransactionId> {
+        (self.rejection_reasons.iter())
+            .filter(|(_, reason)| matches!(reason, RejectionReason::Other { .. }))
+            .map(|(id, _)| *id)
+    }
+
     /// Returns the transactions that adding or removing `batches` may have made valid.
     pub fn select_retries(&mut self, batches: &[AppliedBatch]) -> Vec<TransactionId> {
         let ids = self
