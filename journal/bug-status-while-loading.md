@@ -9,3 +9,5 @@
 **Cost.** Such a status gets 503 for the time of the load, also after a deep rollback.
 
 **Test.** `status_claims_no_pending_details_until_the_admissions_are_read_back` fails without the fix.
+
+A rerun showed the same default details while an expiry was being written. Such a transaction now reads suspended, which `an_admission_is_described_as_suspended_while_its_expiry_is_written` checks.

@@ -31,27 +31,23 @@ impl Chain<'_> {
             statuses = read_statuses(&self.align_with(&view)?)?;
         }
         let mut query = None;
-        let mut describe = |id| {
-            (query.get_or_insert_with(|| self.state.begin_pending_query(&view)))
-                .describe_transaction(id)
-        };
-        let reports = ids.iter().zip(statuses).map(|(&id, mut status)| {
-            let detail = match status {
-                TransactionStatus::Pending => match describe(id) {
-                    // It may be only on disk, or be suspended only for lack of a verdict.
-                    None
-                    | Some(PendingDetail {
-                        is_suspended: true, ..
-                    }) if !view.is_complete() => {
-                        status = TransactionStatus::Unavailable;
-                        None
-                    }
-                    detail => Some(detail.unwrap_or_default()),
-                },
-                TransactionStatus::Unknown => describe(id),
-                _ => None,
-            };
+        let reports = ids.iter().zip(statuses).map(|(&id, status)| {
+            let begin_query = || self.state.begin_pending_query(&view);
             let is_tracked = status == TransactionStatus::Pending;
+            // `status` applies only without a `detail`.
+            let (detail, status) = match status {
+                TransactionStatus::Pending => (
+                    query.get_or_insert_with(begin_query).describe_admission(id),
+                    TransactionStatus::Unavailable,
+                ),
+                TransactionStatus::Unknown => (
+                    query
+                        .get_or_insert_with(begin_query)
+                        .describe_transaction(id),
+                    status,
+                ),
+                _ => (None, status),
+            };
             TransactionReport {
                 id,
                 status: detail.map_or(status, |_| TransactionStatus::Pending),

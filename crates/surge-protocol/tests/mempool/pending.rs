@@ -83,3 +83,16 @@ fn a_bundled_rival_of_an_admitted_transaction_is_suspended_and_not_refused() {
         assert!(node.get_expiry(loser).unwrap().is_final);
     }
 }
+
+#[test]
+fn an_admission_is_described_as_suspended_while_its_expiry_is_written() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let (payment, rival) = (network.create_payment(0), create_bid(&network, 0, 200));
+    node.submit_transaction(&payment).unwrap();
+    node.add_body(&[&rival]);
+    let mut query = node.pending.begin_query(&network.config, node.get_slot());
+    let detail = query.describe_admission(payment.id()).unwrap();
+    assert!(detail.is_suspended);
+    assert_eq!(detail.conflict.unwrap().spender, rival.id());
+}

@@ -57,21 +57,41 @@ impl PendingQuery<'_> {
     /// Describes a transaction that is tracked and pending, or valid in a bundle. It also describes
     /// one in an unconfirmed block, which the caller's chain may not have yet.
     pub fn describe_transaction(&mut self, id: TransactionId) -> Option<PendingDetail> {
-        let view = self.view;
-        let (stage, is_suspended) = match view.views.find_batch(&id) {
-            Some(BatchId::EndorserBlock(eb_id)) => (PendingStage::Announced(eb_id), false),
-            Some(BatchId::Body(_)) => (PendingStage::Bundled, false),
+        let stage = match self.view.views.find_batch(&id) {
+            Some(BatchId::EndorserBlock(eb_id)) => PendingStage::Announced(eb_id),
+            Some(BatchId::Body(_)) => PendingStage::Bundled,
             None if !self.is_spendable(id) => return None,
-            None => match view.bundles.iter_copies(id).next() {
-                Some(_) => (PendingStage::Bundled, self.find_listed(id).is_none()),
-                None => (PendingStage::Queued, self.find_listed(id).is_none()),
-            },
+            None => {
+                let is_suspended = self.find_listed(id).is_none();
+                return Some(self.describe_unselected(id, is_suspended));
+            }
         };
         Some(PendingDetail {
             stage,
+            ..PendingDetail::default()
+        })
+    }
+
+    /// Describes a transaction whose stored status is pending, or returns `None` until it is loaded.
+    pub fn describe_admission(&mut self, id: TransactionId) -> Option<PendingDetail> {
+        let (view, detail) = (self.view, self.describe_transaction(id));
+        if !view.is_complete() {
+            // It may be only on disk, or be suspended only for lack of a verdict.
+            return detail.filter(|detail| !detail.is_suspended);
+        }
+        // A tracked one has expired, and that status is being written.
+        detail.or_else(|| Some(self.describe_unselected(id, view.get_tracked(&id).is_some())))
+    }
+
+    fn describe_unselected(&mut self, id: TransactionId, is_suspended: bool) -> PendingDetail {
+        PendingDetail {
+            stage: match self.view.bundles.iter_copies(id).next() {
+                Some(_) => PendingStage::Bundled,
+                None => PendingStage::Queued,
+            },
             is_suspended,
             conflict: is_suspended.then(|| self.find_conflict(id)).flatten(),
-        })
+        }
     }
 
     /// Follows unlisted parents from the unlisted transaction `id` to the first conflict.
