@@ -11,6 +11,9 @@ object, backups succeeded and lacked it without a word.
 those until they arrive. A backup waits for each, and appends the repaired object. If a block does not arrive, the backup is refused,
 or with `allow_incomplete=true` it carries the marker, so that `restore` names the block and the restored node fetches it.
 
+A reviewing tester, a model, found that a damaged manifest hid its damaged bundle, so a backup waited only for the manifest and then omitted the bundle.
+Each poll now lists the block's objects again (`repaired_manifest_does_not_hide_its_damaged_bundle`).
+
 A stake snapshot in use is written again from memory. An older one is omitted, because no peer serves it.
 
 Adding the block to the backfill's range was rejected: the backfill is sequential, so a block that every peer has pruned would stop it.

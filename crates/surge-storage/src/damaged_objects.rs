@@ -37,6 +37,24 @@ impl Reader {
         Ok(keys.into_iter().collect())
     }
 
+    /// Returns the damaged manifests of the block at `height`, and its unreadable objects among `keys`.
+    /// The bundles of an unreadable manifest are unknown, so a repair can add to the result.
+    fn list_unreadable_objects(&self, height: Height, keys: &ObjectKeys) -> Result<Vec<ObjectKey>> {
+        let block = self.require_block(height)?.block;
+        let (mut block_keys, mut unreadable_keys) = (vec![ObjectKey::Body(block.hash)], Vec::new());
+        for key in block.iter_eb_hashes().map(ObjectKey::Manifest) {
+            match self.read_object(&key) {
+                Ok(Some(Object::Manifest(manifest))) => {
+                    block_keys.extend(ObjectKey::iter_endorser_block(&manifest))
+                }
+                Ok(_) => block_keys.push(key),
+                Err(_) => unreadable_keys.push(key),
+            }
+        }
+        block_keys.retain(|key| keys.contains(key) && !self.has_intact_object(key));
+        Ok([unreadable_keys, block_keys].concat())
+    }
+
     pub(crate) fn has_intact_object(&self, key: &ObjectKey) -> bool {
         matches!(self.read_object(key), Ok(Some(_)))
     }
@@ -56,20 +74,7 @@ pub fn find_damaged_blocks(
     let heights = reader.get_pruned_height()? + 1..=reader.get_confirmed_height()?;
     drop(reader);
     for height in heights {
-        let reader = create_reader()?;
-        let block = reader.require_block(height)?.block;
-        let mut block_keys = vec![ObjectKey::Body(block.hash)];
-        for key in block.iter_eb_hashes().map(ObjectKey::Manifest) {
-            block_keys.push(key);
-            match reader.read_object(&key) {
-                Ok(Some(Object::Manifest(manifest))) => {
-                    block_keys.extend(ObjectKey::iter_endorser_block(&manifest))
-                }
-                Ok(_) => {}
-                Err(_) => _ = keys.insert(key),
-            }
-        }
-        block_keys.retain(|key| keys.contains(key));
+        let block_keys = create_reader()?.list_unreadable_objects(height, &keys)?;
         if !block_keys.is_empty() {
             blocks.insert(height, block_keys);
         }
@@ -93,6 +98,10 @@ impl Database {
         let blocks = find_damaged_blocks(|| self.read(), keys.clone())?;
         for key in blocks.values().flatten() {
             keys.remove(key);
+            // Any marked bundle may belong to an unreadable manifest.
+            if matches!(key, ObjectKey::Manifest(_)) {
+                keys.retain(|key| !matches!(key, ObjectKey::Bundle(_)));
+            }
         }
         self.run_writer(|writer, _, _| {
             let mut markers = keys.iter().map(encode_damage_marker);
@@ -112,14 +121,19 @@ impl Database {
             self.run_writer(|writer, _, _| insert_damage_marker(&writer.tables.objects, key))?;
         }
         let (mut timeout, mut damaged_heights) = (REPAIR_TIMEOUT, Vec::new());
-        for (height, mut keys) in find_damaged_blocks(|| self.read(), keys.clone())? {
+        for height in find_damaged_blocks(|| self.read(), keys.clone())?.into_keys() {
             let deadline = Instant::now() + timeout;
-            while !keys.is_empty() {
+            loop {
                 request_block(height);
                 std::thread::sleep(REPAIR_POLL_INTERVAL.min(timeout));
-                let reader = self.read()?;
-                keys.retain(|key| !reader.has_intact_object(key));
-                if !keys.is_empty() && Instant::now() >= deadline {
+                if self
+                    .read()?
+                    .list_unreadable_objects(height, keys)?
+                    .is_empty()
+                {
+                    break;
+                }
+                if Instant::now() >= deadline {
                     timeout /= 2;
                     damaged_heights.push(height);
                     break;

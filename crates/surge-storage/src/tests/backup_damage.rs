@@ -2,7 +2,7 @@
 
 use surge_consensus::Height;
 use surge_crypto::codec;
-use surge_protocol::{NO_EXPIRY_SLOT, Store};
+use surge_protocol::{NO_EXPIRY_SLOT, ObjectKey, Store};
 
 use super::*;
 use crate::{StorageError, restore_backup};
@@ -101,6 +101,24 @@ fn backup_omits_a_block_that_no_peer_supplies_only_on_request() {
     for database in [&restored, &fixture.database] {
         assert_eq!(database.list_damaged_heights().unwrap(), [2]);
     }
+}
+
+#[test]
+fn repaired_manifest_does_not_hide_its_damaged_bundle() {
+    let (fixture, _) = create_damaged_store(false);
+    std::fs::File::create(compaction::get_objects_path(&fixture).join("repair")).unwrap();
+    compaction::fail_repeatedly(&fixture).unwrap();
+    let reader = fixture.database.read().unwrap();
+    let key = ObjectKey::Manifest(reader.require_block(2).unwrap().block.endorser_blocks[0].hash);
+    let manifest = reader.get_object(&key).unwrap().unwrap();
+    reader.tables.objects.remove(codec::encode(&key)).unwrap();
+    crate::damaged_objects::insert_damage_marker(&reader.tables.objects, &key).unwrap();
+    assert_eq!(fixture.database.list_damaged_heights().unwrap(), [2]);
+
+    let result = copy_store(&fixture, false, |_| {
+        supply_object(&fixture.database, &manifest)
+    });
+    assert!(matches!(result, Err(StorageError::DamagedBlocks(heights)) if heights == [2]));
 }
 
 #[test]
