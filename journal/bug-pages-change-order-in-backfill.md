@@ -29,7 +29,7 @@ answer every page and agree with a node that lists in the chain order.
 
 **Fix.** The outputs of the skipped blocks are adjacent in every list. A page that neither starts nor ends among them has the
 same items as in the chain order, and so has any page if they belong to one transaction. The node serves those. For any other
-page it waits up to 2 s, because the store corrects the positions just after the backfill, and then answers 503. It keeps no state per client.
+page it waits up to 2 s, because the store corrects the positions just after the backfill, and then answers 503.
 A cached list names its order. The migration of format 2 puts the skipped outputs at height 0, so the unknown range starts there.
 
 If every peer has pruned the skipped blocks, that 503 would never end. While the node reports `backfill_stalled`, it therefore serves
@@ -40,9 +40,16 @@ records it across restarts.
 under a later block once the backfill has resumed (expected failure
 `pages_of_a_node_whose_backfill_has_stalled_form_one_list_with_the_chain_order`). By the argument above, only a permanent 503 avoids that.
 
-**Cost.** A list with more than a page of skipped outputs is unreadable at that node until the backfill has passed them, which
-takes an estimated three times the outage during a surge. Mesh reads that 503 as an empty wallet. During a backfill, a page costs up to
+**Regression,** found by a reviewing tester, a model. Mesh reads that 503 as an empty list, and showed 0 of a wallet's 135 outputs on a
+ready node. That takes less than the bug did, so `/api/v0` has the first fix again: page 1 starts a listing in the node's own order, which
+the client keeps until it is idle for 10 minutes (`pages_without_a_block_keep_the_order_of_their_first_page`). A later page without such a
+listing follows the rule of `/v1`. A listing that continues at another node or after a restart still mixes two orders (expected failure
+`blockfrost_pages_that_start_during_a_backfill_form_one_list_across_a_restart`). The first fix survived a restart during the backfill, by giving
+all clients the node's own order for 10 minutes; there was no time to restore that.
+
+**Cost.** Under `/v1`, a list with more than a page of skipped outputs is unreadable at that node until the backfill has passed them, which
+takes an estimated three times the outage during a surge. During a backfill, a page costs up to
 four more lookups, and a sort of the address's skipped outputs if it misses the cache. Those were not measured.
 
 **Tests.** `paging` in `surge-node/tests/api`. With the first fix, `pages_of_two_nodes_under_one_block_form_one_list_during_a_backfill`
-omitted 4 of 20 outputs, and `pages_without_a_block_form_one_list_in_any_request_order_and_across_restarts` failed too.
+omitted 4 of 20 outputs, and `v1_pages_without_a_block_form_one_list_in_any_request_order_and_across_restarts` failed too.

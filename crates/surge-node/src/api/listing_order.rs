@@ -4,17 +4,25 @@
 //! whichever node serves them and whenever. After a snapshot sync, a node lacks the chain order among
 //! the outputs of the skipped blocks. Those are adjacent in every list, so the node knows each page
 //! that neither starts nor ends among them.
+//!
+//! Two cases cannot take a 503 for the other pages, and get the node's provisional order: a stalled
+//! backfill, and a listing that starts under `/api/v0`, where Mesh reads any error as an empty list.
 
+use std::num::NonZero;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use surge_consensus::AppliedBlock;
+use lru::LruCache;
+use parking_lot::Mutex;
+use surge_consensus::{AppliedBlock, Height};
 use surge_ledger::{OutputKey, OutputReference};
 use surge_protocol::Problem;
 use surge_storage::ListingOrder;
 use tokio::time::Instant;
 
+use super::access::ClientId;
 use super::chain::Chain;
 use super::error::{ApiError, ApiResult};
 use super::paging::Paging;
@@ -24,6 +32,53 @@ use super::state::{ApiState, QueryClass};
 const ORDER_TIMEOUT: Duration = Duration::from_secs(2);
 const ORDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+const MAX_SDK_LISTING_COUNT: NonZero<usize> = NonZero::new(65_536).unwrap();
+/// A client that has requested no page of a list for this long has no listing in progress. Page
+/// numbers cannot tell: requests overlap, and several programs can share an address or a token.
+const SDK_IDLE_TIMEOUT: Duration = Duration::from_mins(10);
+
+struct SdkListing {
+    unordered_heights: Range<Height>,
+    requested_at: Instant,
+}
+
+/// The listings under `/api/v0` that have started during a backfill. They cannot name a block.
+#[derive(Default)]
+pub struct SdkListings(Mutex<Option<LruCache<(ClientId, OutputKey), SdkListing>>>);
+
+impl SdkListings {
+    /// Replaces `order` with that of the listing of `key` that `client` continues or starts.
+    fn adjust_order(
+        &self,
+        order: &mut ListingOrder,
+        client: ClientId,
+        key: &OutputKey,
+        is_first_page: bool,
+    ) {
+        let (mut listings, listing_key) = (self.0.lock(), (client, key.clone()));
+        let heights = &mut order.unordered_heights;
+        let previous = listings
+            .as_ref()
+            .and_then(|listings| listings.peek(&listing_key));
+        // A higher end belongs to a later import.
+        match previous.filter(|listing| {
+            listing.requested_at.elapsed() < SDK_IDLE_TIMEOUT
+                && heights.end <= listing.unordered_heights.end
+        }) {
+            Some(listing) => *heights = listing.unordered_heights.clone(),
+            None if is_first_page && heights.start < heights.end => {}
+            None => return,
+        }
+        order.is_provisional = true;
+        let listing = SdkListing {
+            unordered_heights: heights.clone(),
+            requested_at: Instant::now(),
+        };
+        let listings = listings.get_or_insert_with(|| LruCache::new(MAX_SDK_LISTING_COUNT));
+        listings.put(listing_key, listing);
+    }
+}
+
 /// The list of the outputs with `key` after `block`.
 pub struct Listing<'a> {
     pub block: &'a AppliedBlock,
@@ -32,20 +87,31 @@ pub struct Listing<'a> {
 }
 
 impl Chain<'_> {
-    pub fn begin_listing<'a>(
+    /// `sdk_client` is the client of a request under `/api/v0`.
+    pub fn begin_listing<'a, const MAX_SIZE: usize>(
         &self,
         block: &'a AppliedBlock,
         key: &'a OutputKey,
+        sdk_client: Option<ClientId>,
+        paging: Paging<MAX_SIZE>,
     ) -> ApiResult<Listing<'a>> {
         // Every peer may have pruned the skipped blocks, so the chain order may never be known.
         let is_backfill_stalled = (self.readiness.problems().iter())
             .any(|problem| matches!(problem, Problem::BackfillStalled(_)));
-        let order = self.state.output_order.select_order(
+        let mut order = self.state.output_order.select_order(
             &self.state.database,
             block,
             self.view.confirmed.height,
             is_backfill_stalled,
         )?;
+        if let Some(client) = sdk_client {
+            (self.state.sdk_listings).adjust_order(
+                &mut order,
+                client,
+                key,
+                paging.get_offset() == 0,
+            );
+        }
         Ok(Listing { block, key, order })
     }
 }

@@ -7,6 +7,7 @@ use surge_ledger::{AssetId, Credential, EncodedOutput, Output, OutputKey, Output
 use surge_protocol::mempool::PendingView;
 
 use super::ApiState;
+use super::access::ClientId;
 use super::chain::{BlockSelector, Chain};
 use super::error::ApiResult;
 use super::listing_order::Listing;
@@ -37,6 +38,7 @@ pub fn iter_unspent(block: &AppliedBlock, key: &OutputKey) -> impl Iterator<Item
 /// hash of the block that it reflects. Returns `None` if [`Listing::select_page`] does.
 pub fn list_outputs<const MAX_SIZE: usize>(
     chain: &Chain,
+    sdk_client: Option<ClientId>,
     source: OutputSource,
     key: &OutputKey,
     asset: Option<&AssetId>,
@@ -44,7 +46,8 @@ pub fn list_outputs<const MAX_SIZE: usize>(
 ) -> ApiResult<Option<(BlockHash, Vec<ListedOutput>)>> {
     match source {
         OutputSource::Block(selector) => {
-            let listing = chain.begin_listing(chain.select_state(selector)?, key)?;
+            let listing =
+                chain.begin_listing(chain.select_state(selector)?, key, sdk_client, paging)?;
             let page = chain.read_references(&listing, paging.is_reversed(), |references| {
                 select_page(&listing, references, &CreatedOutputs::new(), asset, paging)
             });
@@ -53,7 +56,8 @@ pub fn list_outputs<const MAX_SIZE: usize>(
         OutputSource::Pending => {
             let pending = chain.state.pending.read_view();
             let chain = &chain.align_with(&pending)?;
-            let listing = chain.begin_listing(chain.get_verified_tip()?, key)?;
+            let listing =
+                chain.begin_listing(chain.get_verified_tip()?, key, sdk_client, paging)?;
             let (mut references, created) = chain.read_references(&listing, false, |references| {
                 apply_pending(chain, &pending, key, references)
             });

@@ -22,6 +22,7 @@ use super::chain::Chain;
 use super::error::ApiResult;
 use super::genesis_outputs::GenesisOutputs;
 use super::history::Indexer;
+use super::listing_order::SdkListings;
 use super::pending::PendingTransactions;
 use super::quota::{CLIENT_QUOTA, ClientQuota};
 use super::reference_cache::ReferenceCache;
@@ -73,6 +74,7 @@ pub struct ApiState {
     pub(super) fee_floor: Mutex<FeeFloor>,
     pub(super) reference_cache: ReferenceCache,
     pub(super) output_order: OutputOrder,
+    pub(super) sdk_listings: SdkListings,
 
     /// The protocol's time and the host's uptime.
     last_tick_time: Mutex<Option<(Timestamp, Duration)>>,
@@ -101,6 +103,7 @@ impl ApiState {
             config,
             genesis: GenesisOutputs::new(&genesis.ledger),
             output_order: OutputOrder::default(),
+            sdk_listings: SdkListings::default(),
             database,
             submissions,
             metrics,

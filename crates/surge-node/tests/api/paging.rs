@@ -175,7 +175,9 @@ async fn pages_of_two_nodes_under_one_block_form_one_list_during_a_backfill() {
 }
 
 /// Every answer has the outputs of that page of the chain order, so any answers form one list.
-async fn check_pages_without_a_block(prefix: &str) {
+#[tokio::test]
+async fn v1_pages_without_a_block_form_one_list_in_any_request_order_and_across_restarts() {
+    let prefix = "/v1";
     let mut fixture = Fixture::start().await;
     let blocks = fixture.skip_payments();
     let expected = [(2, &blocks[0]), (1, &blocks[1])]
@@ -201,10 +203,30 @@ async fn check_pages_without_a_block(prefix: &str) {
     }
 }
 
+/// Mesh reads a 503 as an empty wallet.
 #[tokio::test]
-async fn pages_without_a_block_form_one_list_in_any_request_order_and_across_restarts() {
-    let [v1, blockfrost, pending] = PREFIXES.map(check_pages_without_a_block);
-    tokio::join!(v1, blockfrost, pending);
+async fn pages_without_a_block_keep_the_order_of_their_first_page() {
+    for prefix in ["/api/v0", "/pending/api/v0"] {
+        let mut fixture = Fixture::start().await;
+        let blocks = fixture.skip_payments();
+        let first = fixture.get_page(prefix, 1, "").await;
+        for block in &blocks {
+            fixture.backfill_block(block).await;
+            fixture.include_transactions(&[]);
+            let second = fixture.get_page(prefix, 2, "").await;
+            assert_eq!(count_omitted([&first, &second], &blocks), 0, "{prefix}");
+        }
+        // Another list of the same client starts, and the first one continues.
+        let other_first = fixture.get_page(prefix, 1, "").await;
+        let second = fixture.get_page(prefix, 2, "").await;
+        for first in [&first, &other_first] {
+            assert_eq!(count_omitted([first, &second], &blocks), 0, "{prefix}");
+        }
+        for (page, block) in [(1, &blocks[1]), (2, &blocks[0])] {
+            let expected = Vec::from_iter(list_created(block).into_iter().rev());
+            assert_eq!(fixture.get_page("/v1", page, "").await, expected);
+        }
+    }
 }
 
 #[tokio::test]
@@ -236,7 +258,7 @@ async fn every_page_is_served_if_the_skipped_outputs_have_one_transaction() {
 }
 
 #[tokio::test]
-async fn a_backfilling_node_serves_no_other_page_of_an_asset_than_a_complete_node() {
+async fn a_backfilling_node_continues_a_listing_of_another_node_only_in_the_chain_order() {
     let mut backfilling = Fixture::start().await;
     let mut distributions = [[0, 1, 1], [1, 1, 2]]
         .map(|owners| backfilling.create_distribution(owners[0].into(), &owners));
@@ -251,11 +273,13 @@ async fn a_backfilling_node_serves_no_other_page_of_an_asset_than_a_complete_nod
     };
     let address = first.get_output(1).unwrap().address();
     tokio::join!(
-        check_page(format!("/api/v0/assets/{asset}/addresses?count=1")),
+        check_page(format!("/api/v0/assets/{asset}/addresses?count=2&page=2")),
         check_page(format!(
-            "/api/v0/assets/{asset}/addresses?count=1&order=desc"
+            "/api/v0/assets/{asset}/addresses?count=2&page=2&order=desc"
         )),
-        check_page(format!("/api/v0/addresses/{address}/utxos/{asset}?count=1")),
+        check_page(format!(
+            "/api/v0/addresses/{address}/utxos/{asset}?count=1&page=2"
+        )),
         check_page(format!("/api/v0/addresses/{address}/utxos?count=1&page=4")),
     );
 }
@@ -319,6 +343,20 @@ async fn the_provisional_order_of_a_store_of_format_2_starts_at_the_genesis() {
 
 mod known_issues {
     use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "pages in two orders omit outputs")]
+    async fn blockfrost_pages_that_start_during_a_backfill_form_one_list_across_a_restart() {
+        let mut fixture = Fixture::start().await;
+        let blocks = fixture.skip_payments();
+        let first = fixture.get_page("/api/v0", 1, "").await;
+        for block in &blocks {
+            fixture.backfill_block(block).await;
+        }
+        let second = fixture.restart().await.get_page("/api/v0", 2, "").await;
+        let omitted_count = count_omitted([&first, &second], &blocks);
+        assert_eq!(omitted_count, 0, "pages in two orders omit outputs");
+    }
 
     #[tokio::test]
     #[should_panic(expected = "pages in two orders omit outputs")]

@@ -265,7 +265,7 @@ pub async fn list_asset_addresses(
             chain.get_verified_tip()?,
             OutputKey::Asset(path.asset.clone()),
         );
-        let listing = chain.begin_listing(tip, &key)?;
+        let listing = chain.begin_listing(tip, &key, Some(client.id), paging)?;
         let heights = listing.order.unordered_heights.clone();
         let get_output = tip.ledger.create_output_lookup();
         for reference in tip.ledger.iter_provisional_references(&key, heights, false) {

@@ -85,7 +85,7 @@ pub async fn list_unspent_outputs(
     };
     let quota = state.get_request_quota();
     let create_page = move |chain: &Chain| {
-        let Some((hash, outputs)) = list_outputs(chain, source, &key, None, paging)? else {
+        let Some((hash, outputs)) = list_outputs(chain, None, source, &key, None, paging)? else {
             return Ok(None);
         };
         let mut text = ChunkedText::default();
