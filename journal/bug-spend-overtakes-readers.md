@@ -14,6 +14,14 @@
 
 **Cost.** Such a spend lands about one block later, and at most 20 s later.
 
-**Limits.** Readers must never starve a spend. So an urgent fee, a short TTL and another client's spend still overtake. The client is not stored, so a restart ends the wait. One release examines 20,000 readers.
+**Limits.** Readers must never starve a spend. So an urgent fee, a short TTL and another client's spend still overtake. The client is not stored, so a restart ends the wait. One release examines at most 20,000 readers.
 
 **Tests.** Five tests of `tests/mempool/readers.rs` failed before the fix. The other two cover the spends that must not wait.
+
+## Regressions of the first fix
+
+A reviewer, a model, found two on node processes. A held cancellation reserved nothing at other nodes, so 18 of 45 lost to a later settlement. An urgent child waited 20 to 32 s for its held parent, or expired.
+
+Now a spend waits only if neither it nor a descendant is urgent, near its TTL or a spend of a script's output. `a_reader_does_not_delay_the_spend_of_a_script_output` and `a_descendant_with_an_urgent_fee_or_a_short_ttl_ends_the_wait_for_a_reader` failed before that.
+
+**Open.** Such spends still overtake, and so do the later ones of ten chained pairs, whose 20 s run concurrently. A complete fix must order readers in the producer's selection, for which there was no time. `an_urgent_spend_lands_after_the_reader_in_its_batch` is an expected failure.

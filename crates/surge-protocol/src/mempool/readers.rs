@@ -4,19 +4,22 @@
 //! invalidates those readers. Only the client's own earlier readers count, and only for a bounded
 //! time, so no reader can starve a spend.
 
+use indexmap::IndexSet;
 use surge_consensus::Timestamp;
 use surge_ledger::Work;
 
 use super::{
-    Mempool,
+    Mempool, fees,
     lane::MAX_WAIT,
     local::{Entry, Stage},
-    pending::ListedTransactions,
+    pending::{ListedTransactions, WorkExhausted},
     validation::TraversalBudget,
 };
 
 /// Work of the searches for readers in one release. Further spends do not wait.
 pub(super) const READER_SEARCH_WORK: Work = 10_000_000;
+/// Work of reading one input from the ledger.
+const INPUT_LOOKUP_WORK: Work = 5_000;
 
 impl Mempool {
     /// Returns whether the release of `spend` must wait for an earlier reader of one of its inputs.
@@ -39,7 +42,36 @@ impl Mempool {
                 || reader.may_be_overtaken
                 || reader.rank.chain_level < spend.rank.level
         });
-        may_overtake && now < self.compute_reader_deadline(spend)
+        may_overtake && matches!(self.can_delay(now, spend, budget), Ok(true))
+    }
+
+    /// Returns false if `spend` or a descendant is urgent, is near its TTL, or spends a script's
+    /// output, which strangers can contest and only a bundle reserves.
+    fn can_delay(
+        &self,
+        now: Timestamp,
+        spend: &Entry,
+        budget: &mut TraversalBudget,
+    ) -> Result<bool, WorkExhausted> {
+        let (mut ids, mut index) = (IndexSet::from([spend.transaction.id()]), 0);
+        while let Some(entry) = ids.get_index(index).and_then(|id| self.local.get_entry(id)) {
+            let transaction = &entry.transaction;
+            budget.charge_work(transaction.inputs().len() as Work * INPUT_LOOKUP_WORK)?;
+            if fees::is_urgent(&self.get_parameters().ledger, transaction, 0)
+                || self.compute_reader_deadline(entry) <= now
+                || (transaction.inputs().iter()).any(|input| self.is_locked_by_script(input))
+            {
+                return Ok(false);
+            }
+            for child in self.local.iter_children(transaction.id()) {
+                budget.charge_lookups(1)?;
+                if (self.local.get_stage(&child)).is_some_and(Stage::is_unselected) {
+                    ids.insert(child);
+                }
+            }
+            index += 1;
+        }
+        Ok(true)
     }
 
     /// Returns whether producers may select `entry` after a later transaction with the same fee level.

@@ -75,7 +75,7 @@ impl Mempool {
         }
     }
 
-    fn is_locked_by_script(&self, reference: &OutputReference) -> bool {
+    pub(super) fn is_locked_by_script(&self, reference: &OutputReference) -> bool {
         (self.local.get_output(reference))
             .or_else(|| self.views.branch.ledger.get_output(reference))
             .is_some_and(|output| {

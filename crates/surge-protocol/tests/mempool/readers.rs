@@ -164,3 +164,37 @@ fn a_reader_delays_neither_another_client_nor_an_urgent_fee_nor_a_short_ttl() {
         assert!(node.get_sealed_ids().contains(&spend.id()));
     }
 }
+
+#[test]
+fn a_reader_does_not_delay_the_spend_of_a_script_output() {
+    let mut race = crate::contests::Race::new();
+    race.node.add_body(&[&race.orders]);
+    let network = race.node.network.clone();
+    let (reference, output) = &network.funds[11];
+    let cancellation =
+        network.sign_transaction(race.begin_spend(1, 100).add_input(*reference, output));
+    let batch = vec![create_script_reader(&network, 10, 11), cancellation];
+    submit_batch(&mut race.node, batch.clone());
+    assert_eq!(race.node.get_sealed_ids(), collect_ids(&batch));
+}
+
+#[test]
+fn a_descendant_with_an_urgent_fee_or_a_short_ttl_ends_the_wait_for_a_reader() {
+    let network = create_network();
+    let spend = network.create_payment(1);
+    let child = network.create_child(&spend);
+    for builder in [
+        begin_child(&[&child]).set_fee_percent(500),
+        begin_child(&[&child]).set_ttl(network.config.count_slots(15_000)),
+    ] {
+        let mut node = TestNode::new(&network);
+        let batch = vec![
+            create_script_reader(&network, 0, 1),
+            spend.clone(),
+            child.clone(),
+            network.sign_transaction(builder),
+        ];
+        submit_batch(&mut node, batch);
+        assert_eq!(node.get_sealed_ids().len(), 4);
+    }
+}

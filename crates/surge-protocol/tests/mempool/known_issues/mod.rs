@@ -3,4 +3,5 @@
 mod original_limits;
 mod peer_reports;
 mod pending_states;
+mod readers;
 mod stalled_lane;
