@@ -12,7 +12,8 @@ those until they arrive. A backup waits for each, and appends the repaired objec
 or with `allow_incomplete=true` it carries the marker, so that `restore` names the block and the restored node fetches it.
 
 A reviewing tester, a model, found that a damaged manifest hid its damaged bundle, so a backup waited only for the manifest and then omitted the bundle.
-Each poll now lists the block's objects again (`repaired_manifest_does_not_hide_its_damaged_bundle`).
+Each poll now lists the block's objects again (`repaired_manifest_does_not_hide_its_damaged_bundle`). Pruning during a download hid a damaged block too, so
+the backup now uses the pruned height of its scan (`pruning_during_a_backup_does_not_hide_a_damaged_block`).
 
 A stake snapshot in use is written again from memory. An older one is omitted, because no peer serves it.
 

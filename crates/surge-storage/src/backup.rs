@@ -115,14 +115,15 @@ impl Database {
         // Before the scan starts, so that it has the objects of these blocks.
         let header_keys = self.read()?.list_complete_header_keys()?;
         // Only the writer deletes deltas, so under its lock the tables have all that the runs lack.
-        let (completeness, version, eb_files, stake_snapshots, scan) =
-            self.run_writer(|writer, _, _| {
+        let (completeness, pruned_height, version, eb_files, stake_snapshots, scan) = self
+            .run_writer(|writer, _, _| {
                 let (tables, version) = (&writer.tables, writer.outputs.get_version());
                 let eb_files = writer
                     .committed_ebs
                     .open_confirmed_files(version.progress.height)?;
                 Ok((
                     writer.create_reader().require_complete_history(),
+                    writer.create_reader().get_pruned_height(),
                     version,
                     eb_files,
                     writer.stake_snapshots.clone(),
@@ -152,6 +153,7 @@ impl Database {
             database: self,
             sink: &mut sink,
             stake_snapshots,
+            pruned_height: pruned_height?,
             header_keys,
             allows_incomplete,
         };
@@ -207,7 +209,9 @@ pub fn restore_backup(
             "a UTxO set that matches the state hash",
         )?;
         let damaged_keys = writer.create_reader().list_damaged_objects()?;
-        let damaged_blocks = find_damaged_blocks(|| Ok(writer.create_reader()), damaged_keys)?;
+        let pruned_height = writer.create_reader().get_pruned_height()?;
+        let damaged_blocks =
+            find_damaged_blocks(|| Ok(writer.create_reader()), pruned_height, damaged_keys)?;
         let [restored_path, history_path] = [store_path, path].map(get_history_path);
         if restored_path.try_exists()? {
             remove_directory(&history_path)?;

@@ -60,10 +60,11 @@ impl Reader {
     }
 }
 
-/// Returns each retained block that needs an unreadable one of `keys`, with those objects. That reads
-/// every retained manifest, so each block gets its own reader.
+/// Returns each block above `pruned_height` that needs an unreadable one of `keys`, with those objects.
+/// That reads every retained manifest, so each block gets its own reader.
 pub fn find_damaged_blocks(
     create_reader: impl Fn() -> Result<Reader>,
+    pruned_height: Height,
     mut keys: ObjectKeys,
 ) -> Result<BTreeMap<Height, Vec<ObjectKey>>> {
     let (reader, mut blocks) = (create_reader()?, BTreeMap::new());
@@ -71,7 +72,7 @@ pub fn find_damaged_blocks(
     if keys.is_empty() {
         return Ok(blocks);
     }
-    let heights = reader.get_pruned_height()? + 1..=reader.get_confirmed_height()?;
+    let heights = pruned_height + 1..=reader.get_confirmed_height()?;
     drop(reader);
     for height in heights {
         let block_keys = create_reader()?.list_unreadable_objects(height, &keys)?;
@@ -95,7 +96,8 @@ impl Database {
             keys.retain(|key| !writer.leases.contains_key(key));
             Ok(())
         })?;
-        let blocks = find_damaged_blocks(|| self.read(), keys.clone())?;
+        let pruned_height = self.read()?.get_pruned_height()?;
+        let blocks = find_damaged_blocks(|| self.read(), pruned_height, keys.clone())?;
         for key in blocks.values().flatten() {
             keys.remove(key);
             // Any marked bundle may belong to an unreadable manifest.
@@ -110,10 +112,11 @@ impl Database {
         Ok(blocks.into_keys().collect())
     }
 
-    /// Marks `keys` as damaged, and passes each confirmed block that needs one to `request_block` until
-    /// it is repaired. Returns the heights that have timed out.
+    /// Marks `keys` as damaged, and passes each confirmed block above `pruned_height` that needs one to
+    /// `request_block` until it is repaired. Returns the heights that have timed out.
     pub(crate) fn repair_objects(
         &self,
+        pruned_height: Height,
         keys: &ObjectKeys,
         request_block: impl Fn(Height),
     ) -> Result<Vec<Height>> {
@@ -121,7 +124,8 @@ impl Database {
             self.run_writer(|writer, _, _| insert_damage_marker(&writer.tables.objects, key))?;
         }
         let (mut timeout, mut damaged_heights) = (REPAIR_TIMEOUT, Vec::new());
-        for height in find_damaged_blocks(|| self.read(), keys.clone())?.into_keys() {
+        for height in find_damaged_blocks(|| self.read(), pruned_height, keys.clone())?.into_keys()
+        {
             let deadline = Instant::now() + timeout;
             loop {
                 request_block(height);

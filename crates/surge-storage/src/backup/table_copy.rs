@@ -25,6 +25,8 @@ pub(super) struct TableCopy<'a, W> {
     pub sink: &'a mut W,
     /// The snapshots that the confirmed block of the scan needs.
     pub stake_snapshots: BTreeMap<u64, StakeSnapshot>,
+    /// That of the scan. The store may prune further meanwhile.
+    pub pruned_height: Height,
     /// The headers to copy.
     pub header_keys: HashSet<Vec<u8>>,
     pub allows_incomplete: bool,
@@ -57,7 +59,9 @@ impl<W: Write> TableCopy<'_, W> {
                 (index, key, value) => self.write_entry(index, &key, &value?)?,
             }
         }
-        let heights = self.database.repair_objects(&damaged_keys, request_block)?;
+        let heights =
+            self.database
+                .repair_objects(self.pruned_height, &damaged_keys, request_block)?;
         if !heights.is_empty() {
             tracing::warn!(?heights, "no peer has supplied these damaged blocks");
             if !self.allows_incomplete {

@@ -122,6 +122,14 @@ fn repaired_manifest_does_not_hide_its_damaged_bundle() {
 }
 
 #[test]
+fn pruning_during_a_backup_does_not_hide_a_damaged_block() {
+    let (fixture, _) = create_damaged_store(false);
+    let database = &fixture.database;
+    let result = maintenance::run_during_backup(database, || database.prune_history(0).unwrap());
+    assert!(matches!(result, Err(StorageError::DamagedBlocks(heights)) if heights == [2]));
+}
+
+#[test]
 fn backup_omits_the_damaged_body_of_a_pruned_block() {
     let (fixture, _) = create_damaged_store(true);
     fixture.database.prune_history(0).unwrap();

@@ -162,7 +162,7 @@ impl<F: FnOnce()> std::io::Write for InterruptedSink<F> {
     }
 }
 
-fn run_during_backup(
+pub(super) fn run_during_backup(
     database: &Database,
     interruption: impl FnOnce(),
 ) -> Result<Vec<u8>, StorageError> {
