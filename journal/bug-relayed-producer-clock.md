@@ -21,13 +21,12 @@ a tenth of the pool's own stake, to take effect within a minute.
 A third tester, a model, found that the exception for half of the stake missed pools behind relays, so one stale relay stopped a pool of 80% after an outage. Small networks also have no sampled peer after a restart. Over a
 quarter of all stake now replaces one, and a step, which first needed as much stake as the pool's own, needs a tenth.
 
-**A regression.** After an outage of the whole network, a peer whose clock had resumed from the time of the last block stopped a correct pool in such a tie, until another pool forged. If every pool was in one, none did.
-One block does not tell that case from a clock that is ahead, but the next ones do: a correct clock has a chain that grows. The tie now ends once no block has arrived for 24 block intervals of monotonic time. Some gap of a
-live chain is eventually that long, so the timeout rises with the time for which the node has seen it grow. A pool whose clock no peer with stake shares stays stopped, because a wrong signature costs more than the
-wait for its operator. The first block after such an outage is a minute late. `peer_with_the_time_of_the_last_block_only_delays_a_pool_after_an_outage` failed before.
+**Limits.** A pool still signs with a wrong clock that half of all stake shares, that neither a sampled peer nor a quarter of the stake contradicts, or that in a tie is under 24 block intervals (a minute) ahead. After an outage of the whole network, a
+peer that reports the time of the last block can stop a pool in such a tie, until any other pool forges.
 
-**Limits.** A pool still signs with a wrong clock that half of all stake shares, that neither a sampled peer nor a quarter of the stake contradicts, or that in a tie is under 24 block intervals (a minute) ahead. It also signs with one that a relay or a pool among its
-peers shares, if no other pool forges for a minute.
+**A failed attempt** at that last limit ended the tie once no block had arrived for 24 block intervals. A reviewing tester, a model, showed on node processes that a partition of 75 s has the same effect: a producer that
+shared a clock a day ahead with one of two relays signed for that time, and confirmation stayed stopped after the correction. That is worse than a stop which ends with the relay's correction, so the change was reverted.
+`peer_with_the_time_of_the_last_block_only_delays_a_pool_after_an_outage` is an expected failure, and `partition_does_not_let_a_producer_sign_with_a_wrong_clock_that_one_relay_shares` covers the regression.
 
 **Cost.** A producer with a correct clock signs nothing while most of its relays have a wrong one. A pool that did sign for a future slot, because no
 peer could correct it, must still wait for that slot.

@@ -91,8 +91,6 @@ struct Comparison {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StalledChain {
     pub tip_time: Timestamp,
-    /// The duration of [`Self::MIN_INTERVAL_COUNT`] block intervals.
-    pub min_tip_age: Duration,
     pub total_stake: Coin,
     /// The stake of this node's pool, also behind relays.
     pub pool_stake: Coin,
@@ -101,27 +99,6 @@ pub(crate) struct StalledChain {
 impl StalledChain {
     /// The least age of the tip, in mean block intervals.
     pub const MIN_INTERVAL_COUNT: u64 = 24;
-}
-
-/// The monotonic times since a peer first had the time of a [`StalledChain`].
-#[derive(Clone, Copy, Debug)]
-struct ChainObservation {
-    start_time: Timestamp,
-    /// When the tip became the block of `tip_time`.
-    growth_time: Timestamp,
-    tip_time: Timestamp,
-}
-
-impl ChainObservation {
-    /// Returns whether no pool forges on that peer's clock either. The timeout rises with the time
-    /// for which the chain has grown, or else one of many gaps between blocks would exceed it.
-    fn detect_halt(&mut self, now: Timestamp, chain: StalledChain) -> bool {
-        if chain.tip_time > self.tip_time {
-            (self.tip_time, self.growth_time) = (chain.tip_time, now);
-        }
-        let timeout = self.growth_time.duration_since(self.start_time);
-        now >= self.growth_time + timeout.max(chain.min_tip_age)
-    }
 }
 
 /// Every offset is relative to monotonic time.
@@ -140,7 +117,6 @@ pub(crate) struct Clock {
     peers: BTreeMap<PeerId, PeerClock>,
     query_at: Timestamp,
     is_outvoted: bool,
-    chain_observation: Option<ChainObservation>,
     /// The offset that the clocks of over a tenth of the peers' stake reach.
     leading_offset_us: Option<i128>,
     have_reports_changed: bool,
@@ -159,7 +135,6 @@ impl Clock {
             peers: BTreeMap::new(),
             query_at: now,
             is_outvoted: false,
-            chain_observation: None,
             leading_offset_us: None,
             have_reports_changed: false,
         }
@@ -268,7 +243,7 @@ impl Clock {
                 > comparison.agreeing_stake.saturating_add(own_stake);
         // A signature for a distant future stops the pool until then, so a tie suffices to prevent
         // one. Reports alone cannot cause that, because any recent block refutes them.
-        let disputed_chain = stalled_chain.filter(|chain| {
+        self.is_outvoted |= stalled_chain.is_some_and(|chain| {
             comparison.disagreeing_stake >= comparison.agreeing_stake
                 && comparison.agreeing_stake.saturating_add(chain.pool_stake)
                     < chain.total_stake / 2
@@ -282,17 +257,6 @@ impl Clock {
                                 && !comparison.has_sampled_support
                     })
         });
-        self.chain_observation.take_if(|_| stalled_chain.is_none());
-        if let Some(chain) = disputed_chain {
-            let observation = self.chain_observation.get_or_insert(ChainObservation {
-                start_time: now,
-                growth_time: now,
-                tip_time: chain.tip_time,
-            });
-            // After an outage of the whole network, a late clock can have the time of the last block.
-            self.is_outvoted |=
-                !observation.detect_halt(now, chain) || comparison.agreeing_stake == 0;
-        }
         let Some(stepped_at) = self.stepped_at else {
             return;
         };

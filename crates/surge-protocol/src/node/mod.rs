@@ -191,8 +191,6 @@ impl Node {
         let stalled_chain =
             (self.config.get_slot(effects.now) > stall_slot).then(|| StalledChain {
                 tip_time: self.config.get_slot_start(tip_slot),
-                min_tip_age: (self.config.get_slot_start(stall_slot))
-                    .duration_since(self.config.get_slot_start(tip_slot)),
                 total_stake: stake.total_stake(),
                 pool_stake: own_pool.map_or(0, |pool| pool.stake),
             });
