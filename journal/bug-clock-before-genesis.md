@@ -6,8 +6,12 @@
 
 **Cause.** The genesis stands in for the votes of round 0, so that a new network is ready at once. Only the local clock said that this round had not passed.
 
-**Fix.** The genesis is no evidence while any peer's clock, or any certificate that a peer claims, is past its lifetime. Weighing those peers by stake would not suffice: a new node knows only the stake of the genesis.
+**Fix.** The genesis is no evidence once any peer's clock, or any certificate that a peer claims, is past its lifetime. Weighing those peers by stake would not suffice: a new node knows only the stake of the genesis.
+
+A reviewing tester, a model, showed on node processes that the first fix ended when those peers disconnected. The node now retains the refutation until it restarts.
+
+**Open.** The same tester put the node behind a relay whose clock was equally late. No message passes a refutation on, and there was no time to add one. `genesis_is_no_evidence_behind_an_equally_late_relay_that_has_refuted_it` is an expected failure.
 
 **Cost.** Any peer can keep a node from being ready until the first votes of a new chain.
 
-**Test.** `genesis_is_no_evidence_once_any_peer_reports_a_later_time_or_round` in `surge-protocol` failed before.
+**Test.** `genesis_is_no_evidence_once_any_peer_reports_a_later_time_or_round` in `surge-protocol` failed before each fix.

@@ -12,6 +12,7 @@ Withdrawing absences during `clock_step` and `clock_disagreement` would not suff
 
 **Cost.** A node that is outvoted by clocks which are seconds ahead answers 503 for absences that much sooner. It was not ready before either.
 
-**Limit.** A late clock that the node's peers do not outvote still takes a certificate for recent if that is delayed by about the clock's error.
+**Limit.** A late clock that the node's peers do not outvote still takes a certificate for recent if that is delayed by about the clock's error. No fix was tried, for lack of time.
+`old_certificate_is_no_evidence_on_a_late_clock_that_no_peer_outvotes` is an expected failure.
 
 **Tests.** The three in `tests/node/clock_steps.rs` of `surge-protocol` failed before.

@@ -76,8 +76,8 @@ pub struct ApiState {
     pub(super) output_order: OutputOrder,
     pub(super) sdk_listings: SdkListings,
 
-    /// The protocol's time and the host's uptime.
-    last_tick_time: Mutex<Option<(Timestamp, Duration)>>,
+    /// The protocol's time, the host's uptime and the wall clock's time.
+    last_tick_time: Mutex<Option<(Timestamp, Duration, Timestamp)>>,
     submission_quota: ClientQuota,
 }
 
@@ -155,20 +155,22 @@ impl ApiState {
     }
 
     /// Records that the state machine has handled a tick and published its results. `now` is the
-    /// protocol's time, and `uptime` the result of [`get_uptime`] at that time.
-    pub fn handle_tick(&self, now: Timestamp, uptime: Duration) {
-        *self.last_tick_time.lock() = Some((now, uptime));
+    /// protocol's time, `uptime` the result of [`get_uptime`], and `wall_time` that of [`get_time`].
+    pub fn handle_tick(&self, now: Timestamp, uptime: Duration, wall_time: Timestamp) {
+        *self.last_tick_time.lock() = Some((now, uptime, wall_time));
     }
 
     /// After the process was suspended, a query can run before the state machine notices, so a view
-    /// without a recent tick counts as unsynced.
+    /// without a recent tick counts as unsynced. The uptime can omit the pause of a virtual machine, so
+    /// the wall clock counts too.
     pub(super) fn get_view(&self) -> NodeView {
         // Read first, so that the view is at least as new as the tick.
         let last_tick_time = *self.last_tick_time.lock();
         let mut view = self.view.borrow().clone();
-        if last_tick_time
-            .is_some_and(|(_, uptime)| get_uptime().saturating_sub(uptime) >= SUSPENSION_THRESHOLD)
-        {
+        if last_tick_time.is_some_and(|(_, uptime, wall_time)| {
+            let tick_age = get_uptime().saturating_sub(uptime);
+            tick_age.max(get_time().duration_since(wall_time)) >= SUSPENSION_THRESHOLD
+        }) {
             let problems = view.readiness.problems().iter().cloned();
             view.readiness =
                 Readiness::new([Problem::EventLoopStalled].into_iter().chain(problems));
@@ -198,7 +200,7 @@ impl ApiState {
     pub(super) fn get_current_slot(&self) -> Slot {
         let last_tick_time = *self.last_tick_time.lock();
         self.config
-            .get_slot(last_tick_time.map_or_else(get_time, |(time, uptime)| {
+            .get_slot(last_tick_time.map_or_else(get_time, |(time, uptime, _)| {
                 time + get_uptime().saturating_sub(uptime)
             }))
     }

@@ -136,11 +136,13 @@ impl<'a> EventLoop<'a> {
                 && mem::replace(&mut last_tick_index, tick_index) != tick_index
             {
                 let (start_time, uptime) = (Instant::now(), clock::get_uptime());
-                self.handle_event(Event::WallClock(clock::get_time()));
+                let wall_time = clock::get_time();
+                self.handle_event(Event::WallClock(wall_time));
                 self.handle_event(Event::Tick {
                     uplink_queue_bytes: metrics.uplink_queue_bytes.get() as u64,
                 });
-                self.api.handle_tick(self.machine.get_time(), uptime);
+                self.api
+                    .handle_tick(self.machine.get_time(), uptime, wall_time);
                 self.flush_outputs();
                 if Instant::now() >= next_metrics_update {
                     next_metrics_update = Instant::now() + METRICS_INTERVAL;

@@ -315,13 +315,27 @@ async fn view_from_before_a_suspension_answers_503() {
     fixture.state.handle_tick(
         surge_node::get_time(),
         surge_node::get_uptime() - surge_protocol::SUSPENSION_THRESHOLD,
+        surge_node::get_time(),
     );
     assert_eq!(fixture.get_status_code(&path).await, 503);
     assert_eq!(fixture.get_json("/v1/status").await["synced"], false);
+    fixture.state.handle_tick(
+        surge_node::get_time(),
+        surge_node::get_uptime(),
+        surge_node::get_time(),
+    );
+    assert_eq!(fixture.get_status_code(&path).await, 404);
+}
+
+#[tokio::test]
+async fn view_from_before_a_pause_that_the_uptime_omits_answers_503() {
+    let fixture = Fixture::start().await;
+    let path = format!("/v1/transactions/{}", "00".repeat(32));
+    let tick_time = surge_node::get_time() - 2 * surge_protocol::SUSPENSION_THRESHOLD;
     fixture
         .state
-        .handle_tick(surge_node::get_time(), surge_node::get_uptime());
-    assert_eq!(fixture.get_status_code(&path).await, 404);
+        .handle_tick(tick_time, surge_node::get_uptime(), tick_time);
+    assert_eq!(fixture.get_status_code(&path).await, 503);
 }
 
 #[tokio::test]
@@ -359,9 +373,11 @@ async fn the_current_slot_follows_the_state_machine_instead_of_the_wall_clock() 
     let fixture = Fixture::start().await;
     let config = &fixture.network.config;
     let slot = config.get_slot(surge_node::get_time()) + 1_000_000;
-    fixture
-        .state
-        .handle_tick(config.get_slot_start(slot), surge_node::get_uptime());
+    fixture.state.handle_tick(
+        config.get_slot_start(slot),
+        surge_node::get_uptime(),
+        surge_node::get_time(),
+    );
     let actual = fixture.get_json("/v1/status").await["current_slot"]
         .as_u64()
         .unwrap();

@@ -54,6 +54,8 @@ struct PeerClock {
     queried_at: Option<Timestamp>,
     /// Contains the peer's offset however long the query and the report were delayed.
     offset_range_us: Option<RangeInclusive<i128>>,
+    /// The monotonic time of the query that `offset_range_us` answers.
+    answered_query_time: Timestamp,
     report_allowance: TokenBucket,
     /// A query above the rate limit is answered later, because a peer never repeats one.
     is_report_due: bool,
@@ -111,6 +113,9 @@ pub(crate) struct Clock {
     wall_offset_us: i128,
     /// When the wall clock left `accepted_offset_us`.
     stepped_at: Option<Timestamp>,
+    /// The monotonic time of the wall clock's latest forward step.
+    forward_step_time: Timestamp,
+    unrefuted_step: Duration,
     /// The offset before the last step. A return to it is accepted at once, so it is kept only if
     /// that cannot cause signatures for a distant future.
     original_offset_us: Option<i128>,
@@ -131,6 +136,8 @@ impl Clock {
             accepted_offset_us: 0,
             wall_offset_us: 0,
             stepped_at: None,
+            forward_step_time: now,
+            unrefuted_step: Duration::ZERO,
             original_offset_us: None,
             peers: BTreeMap::new(),
             query_at: now,
@@ -150,7 +157,12 @@ impl Clock {
     }
 
     pub fn set_wall_time(&mut self, wall_time: Timestamp) {
-        self.wall_offset_us = subtract_times(wall_time, self.monotonic_time);
+        let wall_offset_us = subtract_times(wall_time, self.monotonic_time);
+        if wall_offset_us - self.wall_offset_us > MAX_OFFSET_US {
+            self.forward_step_time = self.monotonic_time;
+            self.query_at = self.monotonic_time;
+        }
+        self.wall_offset_us = wall_offset_us;
         if (self.wall_offset_us - self.accepted_offset_us).abs() <= MAX_OFFSET_US {
             self.accept_wall_clock();
         } else {
@@ -162,6 +174,7 @@ impl Clock {
         let clock = PeerClock {
             queried_at: Some(self.monotonic_time),
             offset_range_us: None,
+            answered_query_time: Timestamp::default(),
             report_allowance: TokenBucket::new(REPORTS_PER_S, BURST_REPORT_COUNT),
             is_report_due: false,
         };
@@ -189,6 +202,7 @@ impl Clock {
                 {
                     let min_offset_us = subtract_times(time, self.monotonic_time);
                     clock.offset_range_us = Some(min_offset_us..=subtract_times(time, queried_at));
+                    clock.answered_query_time = queried_at;
                     self.have_reports_changed = true;
                 }
             }
@@ -234,6 +248,7 @@ impl Clock {
         if std::mem::take(&mut self.have_reports_changed) {
             self.leading_offset_us = self.find_leading_offset_us(get_weight);
         }
+        self.unrefuted_step = self.measure_unrefuted_step(get_weight);
         let comparison = self.compare_clocks(effects, get_weight);
         // Stake alone does not suffice, because a large pool can connect to every node.
         self.is_outvoted = !comparison.has_sampled_support
@@ -303,11 +318,12 @@ impl Clock {
         ranges.map(|range| self.apply_offset(*range.start())).max()
     }
 
-    /// Returns how far the protocol's time is behind the clocks of peers that outvote it.
-    pub fn get_outvoted_lag(&self) -> Duration {
+    /// Returns how far the protocol's time is behind the clocks of peers that outvote it, or behind
+    /// a wall clock whose forward step the peers have not refuted.
+    pub fn get_suspected_lag(&self) -> Duration {
         match self.is_outvoted {
-            true => self.get_peer_lead(),
-            false => Duration::ZERO,
+            true => self.get_peer_lead().max(self.unrefuted_step),
+            false => self.unrefuted_step,
         }
     }
 
@@ -333,6 +349,29 @@ impl Clock {
             let offset_us = clock.offset_range_us.as_ref()?.end();
             offsets_us.contains(offset_us).then_some(peer)
         })
+    }
+
+    /// Returns the size of an unaccepted forward step, which may be a pause that monotonic time omits.
+    /// It is zero if most of the stake that has answered a query since the step has the accepted time
+    /// or an earlier one.
+    fn measure_unrefuted_step(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> Duration {
+        let Ok(step_us @ 1..) = u64::try_from(self.wall_offset_us - self.accepted_offset_us) else {
+            return Duration::ZERO;
+        };
+        let signed_stakes = self.peers.iter().filter_map(|(&peer, clock)| {
+            let range = clock.offset_range_us.as_ref()?;
+            let is_refuting = *range.end() <= self.accepted_offset_us + MAX_OFFSET_US;
+            let stake = i128::from(get_weight(peer).stake);
+            (clock.answered_query_time >= self.forward_step_time).then_some(if is_refuting {
+                stake
+            } else {
+                -stake
+            })
+        });
+        match signed_stakes.sum::<i128>() > 0 {
+            true => Duration::ZERO,
+            false => Duration::from_micros(step_us),
+        }
     }
 
     fn find_leading_offset_us(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> Option<i128> {

@@ -85,6 +85,8 @@ pub(crate) struct Synchronizer {
     peers: BTreeMap<PeerId, Peer>,
     status: SyncStatus,
     evidence_age: EvidenceAge,
+    /// Whether any peer since the start has claimed a time at which the genesis is no evidence.
+    is_genesis_refuted: bool,
     pub snapshot: SnapshotSync,
     pub backfill: Backfill,
 }
@@ -102,6 +104,7 @@ impl Synchronizer {
             peers: BTreeMap::new(),
             status: SyncStatus::new(config.clone(), pool_id, effects.now),
             evidence_age: EvidenceAge::new(config.start_time),
+            is_genesis_refuted: false,
             snapshot: SnapshotSync::new(config, settings.snapshot_threshold),
             backfill: Backfill::new(view, recovered),
         }
@@ -179,10 +182,11 @@ impl Synchronizer {
             let lifetime = effects.limits.sync.evidence_lifetime;
             // No pool has signed the genesis, and its stake may not cover any peer. It is recent only
             // by the local clock, so the claim of one peer refutes it.
-            let is_refuted = time == self.evidence_age.genesis_time
+            let is_genesis = time == self.evidence_age.genesis_time;
+            self.is_genesis_refuted |= is_genesis
                 && (clock.find_latest_peer_time()).max(finality.find_newest_claimed_time())
                     >= Some(time + lifetime);
-            age + clock.get_outvoted_lag() < lifetime && !is_refuted
+            age + clock.get_suspected_lag() < lifetime && !(is_genesis && self.is_genesis_refuted)
         })
     }
 

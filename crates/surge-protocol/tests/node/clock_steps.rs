@@ -1,4 +1,4 @@
-//! What a node may report after its wall clock has stepped back, or has started late.
+//! What a node may report after its wall clock has stepped, or has started late.
 
 use std::time::Duration;
 
@@ -27,6 +27,15 @@ fn create_slowed_node() -> Harness {
     harness
 }
 
+/// Sends a certificate that is [`STEP`] old.
+fn send_delayed_certificate(harness: &mut Harness) {
+    let round = harness.network.config.get_round(harness.now - STEP);
+    let proof = create_proof(&harness.network, &harness.view.confirmed, round - 1, 2);
+    harness.send_message(create_status(Some(proof)));
+    harness.run_for_ms(100);
+    assert_eq!(harness.get_metric("justified_round", None), round);
+}
+
 #[test]
 fn step_back_does_not_extend_the_evidence_of_a_majority() {
     let mut harness = create_slowed_node();
@@ -49,11 +58,7 @@ fn old_certificate_is_no_evidence_on_a_late_clock_that_the_peers_outvote() {
         harness.send_message(ClockMessage::Report(harness.now));
         harness.run_for_ms(4_000);
     }
-    let round = harness.network.config.get_round(harness.now - STEP);
-    let proof = create_proof(&harness.network, &harness.view.confirmed, round - 1, 2);
-    harness.send_message(create_status(Some(proof)));
-    harness.run_for_ms(100);
-    assert_eq!(harness.get_metric("justified_round", None), round);
+    send_delayed_certificate(&mut harness);
     assert_eq!(
         harness.readiness.check_absence(),
         Err(Problem::NoMajorityEvidence)
@@ -97,6 +102,106 @@ fn genesis_is_no_evidence_once_any_peer_reports_a_later_time_or_round() {
         assert_eq!(
             harness.readiness.check_absence(),
             Err(Problem::NoMajorityEvidence)
+        );
+
+        harness.handle_event(Event::PeerDisconnected { peer });
+        harness.run_for_ms(10_000);
+        assert_eq!(
+            harness.readiness.check_absence(),
+            Err(Problem::NoMajorityEvidence)
+        );
+    }
+}
+
+fn create_node_with_evidence() -> Harness {
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.consensus.confirmation_depth = 1;
+    });
+    let blocks = harness.create_fork(&harness.get_tip(), 2);
+    harness.announce_tip(&blocks[1]);
+    harness.run_for_ms(55_000);
+    // The first report answers an old query, so it is imprecise.
+    harness.send_message(ClockMessage::Report(harness.now));
+    harness.run_for_ms(4_000);
+    harness.finalize_block(&blocks[0]);
+    harness.run_for_ms(100);
+    harness.send_message(ClockMessage::Report(harness.now));
+    assert_eq!(harness.readiness.check_absence(), Ok(()));
+    harness
+}
+
+#[test]
+fn pause_that_monotonic_time_omits_ages_the_evidence() {
+    let mut harness = create_node_with_evidence();
+    harness.handle_event(Event::WallClock(harness.now + STEP));
+    for tick_index in 0..20 {
+        if tick_index == 10 {
+            harness.send_message(ClockMessage::Report(harness.now + STEP));
+        }
+        harness.run_for_ms(1);
+        assert!(
+            harness.readiness.check_absence().is_err(),
+            "tick {tick_index}"
+        );
+    }
+}
+
+#[test]
+fn forward_step_ages_the_evidence_until_a_later_report_refutes_it() {
+    let mut harness = create_node_with_evidence();
+    for offset in [STEP, 2 * STEP] {
+        harness.handle_event(Event::WallClock(harness.now + offset));
+        harness.run_for_ms(50);
+        assert_eq!(
+            harness.readiness.check_absence(),
+            Err(Problem::NoMajorityEvidence)
+        );
+        harness.send_message(ClockMessage::Report(harness.now));
+        harness.run_for_ms(50);
+        assert_eq!(harness.readiness.check_absence(), Ok(()));
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the gateway takes the genesis as evidence")]
+    fn genesis_is_no_evidence_behind_an_equally_late_relay_that_has_refuted_it() {
+        let [mut relay, mut gateway] = [(); 2].map(|()| Harness::new(ChainRule::Pipelined));
+        let true_time = relay.network.config.get_round_start(100);
+        for harness in [&mut relay, &mut gateway] {
+            harness.now = true_time - Duration::from_secs(86_400);
+            harness.restart_node(false, ChainPoint::from(&*harness.get_tip()));
+        }
+        relay.chain_messages.clear();
+        relay.send_message(ClockMessage::Report(true_time));
+        gateway.send_message(ClockMessage::Report(relay.now));
+        relay.run_for_ms(60_000);
+        assert_eq!(
+            relay.readiness.check_absence(),
+            Err(Problem::NoMajorityEvidence)
+        );
+        for (_, message) in relay.chain_messages.drain(..) {
+            gateway.send_message(message);
+        }
+        gateway.run_for_ms(60_000);
+        assert!(
+            gateway.readiness.check_absence().is_err(),
+            "the gateway takes the genesis as evidence"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "a delayed certificate counts as evidence")]
+    fn old_certificate_is_no_evidence_on_a_late_clock_that_no_peer_outvotes() {
+        let mut harness = create_slowed_node();
+        harness.run_for_ms(60_000);
+        send_delayed_certificate(&mut harness);
+        assert_eq!(
+            harness.readiness.check_absence(),
+            Err(Problem::NoMajorityEvidence),
+            "a delayed certificate counts as evidence"
         );
     }
 }

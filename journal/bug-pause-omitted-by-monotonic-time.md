@@ -1,0 +1,17 @@
+# A node denied a confirmed payment after a pause that monotonic time omitted
+
+**Found by** the history tester, a model, on node processes.
+
+**Symptom.** A pool was paused for a minute, with clocks that emulate a virtual machine: only the wall clock counted the pause. For about 0.06 s afterwards it was `synced`, and answered 404 for a payment confirmed 41 s earlier.
+
+**Cause.** The pause looks like a forward step, which the protocol's time ignores until peers confirm it. So the evidence of a majority did not age. The API's check for a suspension read only the uptime.
+
+**Fix.** An unaccepted forward step adds to the age of the evidence. The node queries its peers' clocks at once, and the step stops counting when most of the stake that has answered since refutes it. Earlier reports
+are relative to monotonic time, so they would refute a real pause too. The API also measures the age of the last tick by the wall clock.
+
+**Cost.** A wrong forward step can cause 503 for a round trip, or for up to 4 s if a query was outstanding. A node to which no peer with stake reports its clock reports no absence during a step that exceeds the evidence's lifetime.
+
+**Limit.** Peers that were paused with the node refute the step, because a report omits an unaccepted step. If they hold most of its peers' stake, this is [a late clock that the peers do not outvote](bug-clock-step-extends-evidence.md).
+
+**Tests.** `pause_that_monotonic_time_omits_ages_the_evidence` and `forward_step_ages_the_evidence_until_a_later_report_refutes_it` in `surge-protocol`, and
+`view_from_before_a_pause_that_the_uptime_omits_answers_503` in `surge-node`.
