@@ -11,7 +11,8 @@ are relative to monotonic time, so they would refute a real pause too. The API a
 
 **Cost.** A wrong forward step can cause 503 for a round trip, or for up to 4 s if a query was outstanding. A node to which no peer with stake reports its clock reports no absence during a step that exceeds the evidence's lifetime.
 
-**Limit.** Peers that were paused with the node refute the step, because a report omits an unaccepted step. If they hold most of its peers' stake, this is [a late clock that the peers do not outvote](bug-clock-step-extends-evidence.md).
+**Limit.** Peers that were paused with the node refute the step, because a report omits an unaccepted step. If they hold most of its peers' stake, the old evidence counts for the rest of its lifetime.
+A fix needs a report that states the step, for which there was no time. `pause_that_the_peers_share_ages_the_evidence` is an expected failure.
 
 **Tests.** `pause_that_monotonic_time_omits_ages_the_evidence` and `forward_step_ages_the_evidence_until_a_later_report_refutes_it` in `surge-protocol`, and
 `view_from_before_a_pause_that_the_uptime_omits_answers_503` in `surge-node`.

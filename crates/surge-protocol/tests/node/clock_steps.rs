@@ -166,6 +166,21 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "evidence from before the pause counts")]
+    fn pause_that_the_peers_share_ages_the_evidence() {
+        let mut harness = create_node_with_evidence();
+        harness.handle_event(Event::WallClock(harness.now + STEP));
+        harness.run_for_ms(50);
+        // The peer's report omits the step, because the peer has not accepted it either.
+        harness.send_message(ClockMessage::Report(harness.now));
+        harness.run_for_ms(50);
+        assert!(
+            harness.readiness.check_absence().is_err(),
+            "evidence from before the pause counts"
+        );
+    }
+
+    #[test]
     #[should_panic(expected = "the gateway takes the genesis as evidence")]
     fn genesis_is_no_evidence_behind_an_equally_late_relay_that_has_refuted_it() {
         let [mut relay, mut gateway] = [(); 2].map(|()| Harness::new(ChainRule::Pipelined));
