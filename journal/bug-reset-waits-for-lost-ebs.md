@@ -13,6 +13,6 @@ A stored certificate from before the reset, with a target above the finalized bl
 **Cost.** In that time, adoption waits for execution.
 
 **Still open.** A peer's certificate binds a reset node once it has the target's body, because a snapshot from a pruned peer needs that. If the EBs are lost, the node waits. Requiring execution there was tried and
-[undone](bug-reset-does-not-resume.md). `reset_node_resumes_although_a_peer_has_the_certificate_of_a_block_that_lacks_an_eb` is an expected failure. A store whose finalized block lacks an EB waits too.
+[undone](bug-reset-does-not-resume.md). `reset_node_resumes_although_a_peer_has_the_certificate_of_a_block_that_lacks_an_eb` is an expected failure. By argument, a store whose finalized block lacks an EB waits too, but one attempt at a test did not reproduce that.
 
 **Tests.** `reset_node_resumes_beside_a_peer_that_has_only_the_bodies_of_the_lost_history` and `reset_node_resumes_although_its_stored_justified_block_lacks_an_eb`.

@@ -16,15 +16,21 @@ stores the certificate in its record.
 | On a descendant of a block that this process forged | The block's VRF proof has a random nonce, so a quorum signed after the reset. It shares an honest pool with each earlier quorum, and that pool's rounds and sources never decrease |
 
 The second serves a pool that is reset after the others have resumed. A deterministic block would not do: with a late clock, the pool forges the same empty block as before. Verifiers cannot
-tell how a nonce was chosen, so no release needs a change. A pool that crashes before the reset certificate arrives forgets its vote. If the quorum needs it, rounds fail, and the others repeat the reset link.
+tell how a nonce was chosen, so no release needs a change. A pool that crashes before the reset certificate arrives forgets its vote.
 
-Meanwhile the pool also signs the round's ordinary link once every seat has voted for that or for the reset link, and the reset link has under 75%. Unless reset and faulty stake together
-reach 75%, each certificate has an honest signer that was not reset. That pool signed this link too, so the two neither share a round nor surround each other. This holds for replayed votes, and therefore does not end the limit.
+**Review.** A tester, a model, found four regressions of the first attempt, 9a290f1, on node processes.
+
+| Regression | Resolution |
+|---|---|
+| The pool cast reset votes for as long as its limit lasted, so it counted in a later reset, and 74% undid a payment | Reset votes end at any certificate after the reset's round. Only the limit on ordinary votes needs the proofs above |
+| The record of an earlier, completed reset read as an active limit | The record marks an active limit in `has_vote_limit` |
+| The pool joined an ordinary link once every seat had voted. That ignored the next committee, and nodes reported a confirmed payment as absent | The join is removed, so the stall after a needless reset is open again |
+| A pool that starts late stalls confirmation even after a reset of all stake | Open, for lack of time |
 
 **Rejected.** Joining a link at over 25% of other votes needs no unanimity. But then 60% that is reset, 20% that is stale and 6% that is faulty undo a block.
 
-**Cost.** A pool that is reset late adds nothing to the quorum until one of its blocks is justified. If the quorum needs it before that while any seat is silent, confirmation waits: with silent stake m, a
-vote would let 75% − m undo a block. `pool_that_is_reset_without_a_record_votes_again_while_another_pool_is_offline` is an expected failure. A pool whose clock shows the very round of an earlier reset signs that
+**Cost.** A pool that is reset late adds nothing to the quorum until one of its blocks is justified. If the quorum needs it before that confirmation waits. The same follows a crash before the reset certificate, or a late clock.
+`pool_that_is_reset_without_a_record_votes_again_while_another_pool_is_offline` is an expected failure. A pool whose clock shows the very round of an earlier reset signs that
 reset link again, and a peer can replay its certificate. That is the [repeated past](bug-lost-record-and-clock-step.md).
 
-**Tests.** `tests/node/reset_without_record.rs`. The earlier test of the stall had no other voter, so it demanded the unsafe vote. Its replacement of the same name supplies the others' votes.
+**Tests.** `tests/node/reset_without_record.rs`. `completed_reset_gives_no_consent_to_a_later_reset` covers the first regression. Its module `known_issues` has both stalls and the replay.

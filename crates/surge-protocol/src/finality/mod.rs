@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use surge_consensus::{
     BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee, Header,
-    Height, PoolKeys, Timestamp, VoteSubject,
+    Height, PoolKeys, Timestamp,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{PoolId, Slot};
@@ -122,7 +122,13 @@ impl Finality {
             let checkpoint = Checkpoint::from_block(confirmed, round);
             (durable.state.finalized, durable.state.justified) = (checkpoint, checkpoint);
         }
-        let reset = Reset::from_record(config.clone(), &record, pool_id.is_some(), deferred);
+        let reset = Reset::from_record(
+            config.clone(),
+            &record,
+            config.get_round(signing_floor),
+            pool_id.is_some(),
+            deferred,
+        );
         let mut recorded = record.certificates;
         let recorded_proofs = Proofs::new(config.genesis_hash).with_certificates(&recorded);
         let is_record_stale = (durable.list_certificates().iter())
@@ -275,14 +281,8 @@ impl Finality {
         }
     }
 
-    /// Ends the limit on a pool with unknown votes if it can, and otherwise votes within that limit.
-    fn resolve_unknown_votes(
-        &mut self,
-        effects: &mut Effects,
-        view: &ChainView,
-        votes: &mut VotePool,
-        keys: Option<&PoolKeys>,
-    ) {
+    /// Ends the limit on a pool with unknown votes at a certificate from after the reset.
+    fn resolve_unknown_votes(&mut self, effects: &mut Effects, view: &ChainView) {
         let Some(reset) = &mut self.reset else {
             return;
         };
@@ -290,25 +290,13 @@ impl Finality {
             return;
         };
         let proofs = (self.unwritten.back()).map_or(&self.durable, |(_, proofs)| proofs);
-        let (last_vote, round) = (
-            self.rounds.last_reset_vote,
-            self.config.get_round(effects.now),
-        );
+        let last_vote = self.rounds.last_reset_vote;
         if let Some(certificate) = &proofs.justified
             && unknown_votes.is_after_reset(view, &certificate.link, last_vote)
         {
             reset.unknown_votes = None;
             reset.lost_certificate = Some(Box::new(certificate.clone()));
             self.write_proofs(effects, proofs.clone(), Vec::new());
-        } else if let Some((vote, keys)) = last_vote.zip(keys)
-            && vote.link.target.round == round
-            && vote.ordinary_link.source == proofs.state.justified
-            && let Some(committee) = get_committee(view, &vote.ordinary_link)
-        {
-            let subject = VoteSubject::Checkpoint(vote.ordinary_link);
-            let round_end = self.config.get_round_start(round + 1);
-            votes.open_subject(effects, subject, committee, round_end, round_end);
-            vote.join_unanimous_link(effects, view, votes, keys);
         }
     }
 
@@ -320,6 +308,8 @@ impl Finality {
             reset_round: self.reset.as_ref().map(|reset| reset.round),
             lost_certificate: (self.reset.as_ref())
                 .and_then(|reset| reset.lost_certificate.clone()),
+            has_vote_limit: (self.reset.as_ref())
+                .and_then(|reset| reset.lost_certificate.is_none().then_some(true)),
         }));
         self.unwritten
             .push_back((effects.write_urgently(records), proofs));
@@ -361,7 +351,7 @@ impl Finality {
         keys: Option<&PoolKeys>,
     ) {
         self.rewrite_stale_record(effects, view);
-        self.resolve_unknown_votes(effects, view, votes, keys);
+        self.resolve_unknown_votes(effects, view);
         // A vote is sent only after all earlier writes, so it may share the sync of its source's
         // certificate. It would be wasted if that is about to change the chain or to be superseded.
         let proofs = match self.unwritten.back() {
@@ -375,7 +365,8 @@ impl Finality {
                 let (justified, round) =
                     (proofs.state.justified, self.config.get_round(effects.now));
                 reset.count_old_votes(effects, view, justified, votes);
-                self.rounds.is_reset_vote_due = reset.is_vote_due(proofs, round);
+                self.rounds.is_reset_vote_due = reset.is_vote_due(justified, round);
+                self.rounds.is_ordinary_vote_unsafe = reset.is_ordinary_vote_unsafe(justified);
             }
             self.rounds
                 .handle_tick(effects, proofs, view, unexecuted_slots, votes, keys);

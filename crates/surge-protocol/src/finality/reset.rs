@@ -12,7 +12,7 @@ use surge_consensus::{
 };
 
 use super::{
-    Proofs, SigningRecord, get_committee, history_filter::is_in_view, unknown_votes::UnknownVotes,
+    SigningRecord, get_committee, history_filter::is_in_view, unknown_votes::UnknownVotes,
 };
 use crate::{ChainView, Effects, chain::Chain, votes::VotePool};
 
@@ -25,6 +25,8 @@ pub(super) struct Reset {
     pub lost_certificate: Option<Box<CheckpointCertificate>>,
     /// The stored certificates from before the reset that take effect once their targets are executed.
     pub deferred_certificates: Vec<CheckpointCertificate>,
+    /// The earlier of `round` and the round in which the process started.
+    consent_round: Round,
     /// Present while a pool has no `lost_certificate`.
     pub unknown_votes: Option<UnknownVotes>,
     /// Whether the node has confirmed no block that was forged after `round`.
@@ -43,6 +45,7 @@ impl Reset {
     pub fn from_record(
         config: Arc<ChainConfig>,
         record: &SigningRecord,
+        start_round: Round,
         is_pool: bool,
         deferred_certificates: Vec<CheckpointCertificate>,
     ) -> Option<Self> {
@@ -51,7 +54,8 @@ impl Reset {
             config,
             round,
             unknown_votes: (is_pool && record.has_unknown_votes()).then(UnknownVotes::default),
-            lost_certificate: record.lost_certificate.clone(),
+            consent_round: round.min(start_round),
+            lost_certificate: record.find_source_bound().cloned().map(Box::new),
             deferred_certificates,
             is_pending: true,
             old_targets: BTreeSet::new(),
@@ -63,19 +67,23 @@ impl Reset {
 
     /// Returns whether the node opens the reset link in `round`, in place of the ordinary one.
     ///
-    /// An ordinary vote from a source before `lost_certificate` may surround one from before the reset.
-    /// While rounds fail, a node that lacks nothing alternates, because a quorum for either link may
-    /// need its vote. It does so after a reset certificate too, which a pool may have missed.
-    pub fn is_vote_due(&self, proofs: &Proofs, round: Round) -> bool {
-        let justified = proofs.state.justified;
-        let is_reset_newest =
-            (proofs.justified.as_ref()).is_some_and(|proof| proof.link.is_reset());
+    /// A reset vote consents to any reset, so a certificate after `self.round` ends these votes even if
+    /// ordinary ones are still unsafe. While rounds fail, a node that lacks nothing alternates, because
+    /// a quorum for either link may need its vote.
+    pub fn is_vote_due(&self, justified: Checkpoint, round: Round) -> bool {
+        let lacks_history = match &self.lost_certificate {
+            Some(lost) => justified.round < lost.link.target.round,
+            None => justified.round <= self.consent_round,
+        };
+        justified.round <= self.round
+            && (lacks_history || round > justified.round + 1 && round.is_multiple_of(2))
+    }
+
+    /// Returns whether an ordinary vote from `justified` may surround one from before the reset.
+    pub fn is_ordinary_vote_unsafe(&self, justified: Checkpoint) -> bool {
         self.unknown_votes.is_some()
             || (self.lost_certificate.as_ref())
                 .is_some_and(|lost| justified.round < lost.link.target.round)
-            || (justified.round <= self.round || is_reset_newest)
-                && round > justified.round + 1
-                && round.is_multiple_of(2)
     }
 
     /// Finds which of the peers' `targets` belong to an old history that `state` lets the node resume.

@@ -13,7 +13,6 @@ use super::{
     departures::DepartureDetector,
     evidence::{Handover, Heartbeats, has_every_majority},
     get_committee, get_max_snapshot_index,
-    unknown_votes::ResetVote,
 };
 use crate::votes::VotePool;
 use crate::{ChainView, Effects};
@@ -45,7 +44,10 @@ pub(super) struct Rounds {
     pub cool_down_round: Option<Round>,
     /// Whether the current round's link is [`CheckpointLink::create_reset`].
     pub is_reset_vote_due: bool,
-    pub last_reset_vote: Option<ResetVote>,
+    /// Whether an ordinary vote could surround one from before a reset.
+    pub is_ordinary_vote_unsafe: bool,
+    /// The last reset link for which this process voted.
+    pub last_reset_vote: Option<CheckpointLink>,
 }
 
 impl Rounds {
@@ -70,6 +72,7 @@ impl Rounds {
             contested_link: None,
             cool_down_round: None,
             is_reset_vote_due: false,
+            is_ordinary_vote_unsafe: false,
             last_reset_vote: None,
         }
     }
@@ -123,23 +126,16 @@ impl Rounds {
             && !is_open
             && let Some((ordinary_link, is_in_cool_down)) =
                 self.select_link(proofs, round, view, unexecuted_slots)
-            && let Some(source_block) = view.get_block(ordinary_link.source.height)
-            && let reset = CheckpointLink::create_reset(Checkpoint::from_block(source_block, round))
-            && let due_link = if self.is_reset_vote_due {
-                reset
-            } else {
-                ordinary_link
-            }
-            && let Some(committee) = get_committee(view, &due_link)
+            && let Some(committee) = get_committee(view, &ordinary_link)
         {
-            let mut link = due_link;
+            let mut link = ordinary_link;
             if link.nominee.take_if(|_| is_in_cool_down).is_some() {
                 self.cool_down_round = Some(round);
             }
             // A cool-down splits the votes between two links with one target, and both are evidence.
             let lacks_nomination =
                 (state.nomination).is_some_and(|(round, _)| round < state.justified.round);
-            self.contested_link = Some(due_link)
+            self.contested_link = Some(ordinary_link)
                 .filter(|link| link.nominee.is_some() && (is_in_cool_down || lacks_nomination));
             self.open_link = Some((link, pool_id));
             let subject = VoteSubject::Checkpoint(link);
@@ -151,25 +147,26 @@ impl Rounds {
             if votes
                 .peer_reset_round
                 .is_some_and(|reset_round| round <= reset_round + 2)
-                && let Some(committee) = get_committee(view, &reset)
+                && let Some(block) = view.get_block(link.source.height)
             {
-                votes.open_subject(
-                    effects,
-                    VoteSubject::Checkpoint(reset),
-                    committee,
-                    round_end,
-                    round_end,
-                );
+                let reset = CheckpointLink::create_reset(Checkpoint::from_block(block, round));
+                if let Some(committee) = get_committee(view, &reset) {
+                    votes.open_subject(
+                        effects,
+                        VoteSubject::Checkpoint(reset),
+                        committee,
+                        round_end,
+                        round_end,
+                    );
+                }
             }
             if let Some(keys) = keys
+                && (link.is_reset() || !self.is_ordinary_vote_unsafe)
                 && self.voter.try_record_vote(&link)
             {
                 tracing::debug!(link.source.round, link.target.round, link.target.height, ?link.nominee, "voting for a checkpoint");
                 if votes.cast_vote(effects, subject, keys) && link.is_reset() {
-                    self.last_reset_vote = Some(ResetVote {
-                        link,
-                        ordinary_link,
-                    });
+                    self.last_reset_vote = Some(link);
                 }
             }
         }
@@ -324,6 +321,11 @@ impl Rounds {
             config.is_deep(checkpoint.height, cutoff_height)
                 && checkpoint.snapshot_index <= max_snapshot_index
         })?;
+        if self.is_reset_vote_due {
+            let block = view.get_block(link.source.height)?;
+            let checkpoint = Checkpoint::from_block(block, round);
+            return Some((CheckpointLink::create_reset(checkpoint), false));
+        }
         // An adversary that withholds its blocks halves the chain's growth, so a cool-down of fixed
         // duration would permit several reversals within `security_parameter` blocks.
         let end_height = state.justified.height + config.consensus.security_parameter;

@@ -28,6 +28,10 @@ pub struct SigningRecord {
     /// the reset, and then that one.
     #[n(3)]
     pub lost_certificate: Option<Box<CheckpointCertificate>>,
+    /// `Some(true)` if `certificates` may precede the reset whatever their rounds. Without this field,
+    /// a certificate after `reset_round` marks the reset as completed.
+    #[n(4)]
+    pub has_vote_limit: Option<bool>,
 }
 
 impl SigningRecord {
@@ -41,7 +45,7 @@ impl SigningRecord {
             .max_by_key(|certificate| certificate.link.target.round);
         let newest_round = newest.map(|certificate| certificate.link.target.round);
         *self = Self {
-            reset_round: loss_round.or(self.reset_round).max(newest_round),
+            reset_round: loss_round.map_or(self.reset_round, |round| newest_round.max(Some(round))),
             lost_certificate: newest.cloned().map(Box::new),
             ..Self::default()
         };
@@ -49,7 +53,15 @@ impl SigningRecord {
 
     /// Returns whether no certificate bounds the sources from which the pool voted before a reset.
     pub(super) fn has_unknown_votes(&self) -> bool {
-        self.reset_round.is_some() && self.lost_certificate.is_none()
+        self.reset_round.is_some() && self.find_source_bound().is_none()
+    }
+
+    /// Returns a certificate that is as new as every source from which the pool voted before a reset.
+    pub(super) fn find_source_bound(&self) -> Option<&CheckpointCertificate> {
+        self.lost_certificate.as_deref().or_else(|| {
+            let reset_round = self.reset_round.filter(|_| self.has_vote_limit.is_none())?;
+            (self.certificates.iter()).find(|proof| proof.link.target.round > reset_round)
+        })
     }
 
     /// Removes from `recovered` the certificates of the history that a reset gave up. Returns the

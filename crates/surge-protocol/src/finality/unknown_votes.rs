@@ -4,55 +4,10 @@
 //! round does not show that it is newer than those votes. Only one that depends on a signature from
 //! after the reset is.
 
-use std::collections::BTreeSet;
+use surge_consensus::{BlockHash, CheckpointLink, Header, Height};
 
-use surge_consensus::{BlockHash, CheckpointLink, Header, Height, PoolKeys, VoteSubject};
-use surge_ledger::Coin;
-
-use super::{get_committee, history_filter::is_in_view};
-use crate::{ChainView, Effects, votes::VotePool};
-
-/// A vote that the pool cast for a reset link.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct ResetVote {
-    pub link: CheckpointLink,
-    /// The link of the pools that have the same justified checkpoint and were not reset.
-    pub ordinary_link: CheckpointLink,
-}
-
-impl ResetVote {
-    /// Also votes for `ordinary_link` once every seat has voted for one of the two links, and the
-    /// reset link cannot reach a quorum.
-    ///
-    /// Every earlier certificate then has a signer that was not reset and signed `ordinary_link`
-    /// too, so the two do not conflict. A missing seat would lower the 75% that undoes a block.
-    pub fn join_unanimous_link(
-        &self,
-        effects: &mut Effects,
-        view: &ChainView,
-        votes: &mut VotePool,
-        keys: &PoolKeys,
-    ) {
-        let Some(committee) = get_committee(view, &self.ordinary_link) else {
-            return;
-        };
-        let subject = VoteSubject::Checkpoint(self.ordinary_link);
-        let reset_ids = get_committee(view, &self.link).map_or_else(BTreeSet::new, |committee| {
-            let seats = votes.collect_voted_seats([VoteSubject::Checkpoint(self.link)], &committee);
-            (seats.iter_ones())
-                .map(|index| committee.seats()[index].pool_id)
-                .collect()
-        });
-        let voted_seats = votes.collect_voted_seats([subject], &committee);
-        let reset_stake: Option<Coin> = (committee.seats().iter().enumerate())
-            .filter(|(index, seat)| seat.voting_key.is_some() && !voted_seats.contains(*index))
-            .map(|(_, seat)| reset_ids.contains(&seat.pool_id).then_some(seat.stake))
-            .sum();
-        if reset_stake.is_some_and(|stake| stake < committee.quorum_stake()) {
-            votes.cast_vote(effects, subject, keys);
-        }
-    }
-}
+use super::history_filter::is_in_view;
+use crate::ChainView;
 
 /// Finds the certificate that ends the limit.
 #[derive(Debug, Default)]
@@ -74,13 +29,13 @@ impl UnknownVotes {
         &self,
         view: &ChainView,
         link: &CheckpointLink,
-        last_vote: Option<ResetVote>,
+        last_vote: Option<CheckpointLink>,
     ) -> bool {
         let is_justified = |&(height, hash): &(Height, BlockHash)| {
             height <= link.target.height
                 && (view.get_block(height)).is_some_and(|block| block.hash == hash)
         };
-        last_vote.is_some_and(|vote| vote.link == *link)
+        last_vote == Some(*link)
             || is_in_view(view, link.target) && self.forged_blocks.iter().any(is_justified)
     }
 }

@@ -41,21 +41,30 @@ fn reset_large_pool() -> Harness {
     harness
 }
 
-/// Returns whether the pool votes for a link for which the first `voter_count` other pools vote.
-fn is_link_joined(harness: &mut Harness, voter_count: usize) -> bool {
-    let config = harness.network.config.clone();
-    let round = config.get_round(harness.now) + 1;
-    harness.run_until(config.get_round_start(round));
-    harness.run_for_ms(100);
-    let link = CheckpointLink {
-        source: Checkpoint::genesis(config.genesis_hash),
-        target: Checkpoint::from_block(&harness.network.genesis_block, round),
-        nominee: None,
-    };
-    for pool_index in 0..voter_count {
-        harness.send_checkpoint_vote(pool_index, link);
-    }
-    harness.voted_links.contains(&link)
+/// Returns a reset pool that has received a later certificate, to which it did not contribute.
+fn create_late_reset_pool() -> Harness {
+    let (mut harness, blocks) = create_confirmed_chain();
+    reset_without_record(&mut harness);
+    harness.finalize_block(&blocks[2]);
+    harness.run_rounds(1);
+    harness
+}
+
+#[test]
+fn completed_reset_gives_no_consent_to_a_later_reset() {
+    let mut harness = create_late_reset_pool();
+    restart_and_vote(&mut harness);
+    assert!(harness.readiness.may_sign());
+    assert_eq!(harness.voted_links, []);
+}
+
+#[test]
+fn later_certificate_completes_the_reset_of_a_record_without_has_vote_limit() {
+    let mut harness = create_late_reset_pool();
+    harness.signing_record.has_vote_limit = None;
+    restart_and_vote(&mut harness);
+    assert!(has_ordinary_vote(&harness));
+    assert!(!harness.voted_links.iter().any(CheckpointLink::is_reset));
 }
 
 #[test]
@@ -92,7 +101,8 @@ fn certificates_that_are_replayed_at_the_time_of_a_late_clock_do_not_end_the_lim
     // A second reset must not take the replayed certificates for the newest that the pool had.
     harness.signing_record.reset_history(Some(round));
     restart_and_vote(&mut harness);
-    assert!(!has_ordinary_vote(&harness));
+    assert!(harness.readiness.may_sign());
+    assert_eq!(harness.voted_links, []);
 }
 
 #[test]
@@ -103,21 +113,7 @@ fn certificate_of_an_own_reset_vote_ends_the_limit_across_restarts() {
     assert!(certify_last_vote(&mut harness).is_finalizing());
     restart_and_vote(&mut harness);
     assert!(has_ordinary_vote(&harness));
-    // A pool that crashed before the certificate arrived needs another one.
-    assert!(harness.voted_links.iter().any(CheckpointLink::is_reset));
-}
-
-#[test]
-fn pool_that_is_reset_without_a_record_votes_again_if_no_history_was_lost() {
-    let mut harness = reset_large_pool();
-    // With the silent 30%, the pool and 5% of faulty stake may have confirmed a block.
-    assert!(!is_link_joined(&mut harness, 1));
-    assert!(is_link_joined(&mut harness, 3));
-    assert!(!harness.disk.justified.as_ref().unwrap().link.is_reset());
-    // Those votes may have been replayed, so the limit stays.
-    harness.voted_links.clear();
-    harness.run_rounds(3);
-    assert!(!has_ordinary_vote(&harness));
+    assert!(!harness.voted_links.iter().any(CheckpointLink::is_reset));
 }
 
 #[test]
@@ -149,12 +145,43 @@ fn justified_own_block_ends_the_limit_and_differs_from_that_of_an_earlier_proces
 }
 
 mod known_issues {
+    use super::*;
+
     #[test]
     #[should_panic(expected = "the pool casts only reset votes")]
-    fn pool_that_is_reset_without_a_record_votes_again_while_another_pool_is_offline() {
+    fn pool_that_is_reset_without_a_record_votes_again_if_no_history_was_lost() {
+        let (mut harness, blocks) = create_confirmed_chain();
+        let round = harness.network.config.get_round(harness.now);
+        harness.signing_record = SigningRecord::default();
+        harness.signing_record.reset_history(Some(round));
+        harness.run_rounds(2);
+        harness.voted_links.clear();
+        harness.restart_node(true, ChainPoint::from(&*blocks[4]));
+        harness.run_rounds(12);
         assert!(
-            super::is_link_joined(&mut super::reset_large_pool(), 2),
+            harness.voted_links.iter().any(|link| !link.is_reset()),
             "the pool casts only reset votes"
         );
+    }
+
+    #[test]
+    #[should_panic(expected = "the pool casts no vote")]
+    fn pool_that_is_reset_without_a_record_votes_again_while_another_pool_is_offline() {
+        let mut harness = create_late_reset_pool();
+        restart_and_vote(&mut harness);
+        assert!(!harness.voted_links.is_empty(), "the pool casts no vote");
+    }
+
+    #[test]
+    #[should_panic(expected = "the pool cast an ordinary vote")]
+    fn replayed_reset_certificate_of_the_round_of_a_late_clock_does_not_end_the_limit() {
+        let [mut earlier, mut later] = [(); 2].map(|()| {
+            let (mut harness, _) = create_confirmed_chain();
+            reset_without_record(&mut harness);
+            harness
+        });
+        send_certificate(&mut later, earlier.voted_links.pop().unwrap());
+        later.run_rounds(3);
+        assert!(!has_ordinary_vote(&later), "the pool cast an ordinary vote");
     }
 }
