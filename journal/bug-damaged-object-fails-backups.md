@@ -14,6 +14,8 @@ or with `allow_incomplete=true` it carries the marker, so that `restore` names t
 A reviewing tester, a model, found that a damaged manifest hid its damaged bundle, so a backup waited only for the manifest and then omitted the bundle.
 Each poll now lists the block's objects again (`repaired_manifest_does_not_hide_its_damaged_bundle`). Pruning during a download hid a damaged block too, so
 the backup now uses the pruned height of its scan (`pruning_during_a_backup_does_not_hide_a_damaged_block`).
+A second tester let pruning delete the manifest too. Its block now counts as damaged while any bundle is
+(`deletion_of_a_manifest_during_a_backup_does_not_hide_its_damaged_bundle`).
 
 A stake snapshot in use is written again from memory. An older one is omitted, because no peer serves it.
 

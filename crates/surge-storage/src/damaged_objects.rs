@@ -42,10 +42,19 @@ impl Reader {
     fn list_unreadable_objects(&self, height: Height, keys: &ObjectKeys) -> Result<Vec<ObjectKey>> {
         let block = self.require_block(height)?.block;
         let (mut block_keys, mut unreadable_keys) = (vec![ObjectKey::Body(block.hash)], Vec::new());
+        let is_unreadable_bundle =
+            |key: &ObjectKey| matches!(key, ObjectKey::Bundle(_)) && !self.has_intact_object(key);
         for key in block.iter_eb_hashes().map(ObjectKey::Manifest) {
             match self.read_object(&key) {
                 Ok(Some(Object::Manifest(manifest))) => {
                     block_keys.extend(ObjectKey::iter_endorser_block(&manifest))
+                }
+                // Pruning has deleted it since a backup's scan, so any bundle may belong to it.
+                Ok(None)
+                    if height <= self.get_pruned_height()?
+                        && keys.iter().any(is_unreadable_bundle) =>
+                {
+                    unreadable_keys.push(key)
                 }
                 Ok(_) => block_keys.push(key),
                 Err(_) => unreadable_keys.push(key),

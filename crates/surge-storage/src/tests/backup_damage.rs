@@ -130,6 +130,19 @@ fn pruning_during_a_backup_does_not_hide_a_damaged_block() {
 }
 
 #[test]
+fn deletion_of_a_manifest_during_a_backup_does_not_hide_its_damaged_bundle() {
+    let (fixture, _) = create_damaged_store(false);
+    let database = &fixture.database;
+    let block = database.read().unwrap().require_block(2).unwrap().block;
+    let key = codec::encode(&ObjectKey::Manifest(block.iter_eb_hashes().next().unwrap()));
+    let result = maintenance::run_during_backup(database, || {
+        database.prune_history(0).unwrap();
+        (database.run_writer(|writer, _, _| Ok(writer.tables.objects.remove(&key[..])?))).unwrap();
+    });
+    assert!(matches!(result, Err(StorageError::DamagedBlocks(heights)) if heights == [2]));
+}
+
+#[test]
 fn backup_omits_the_damaged_body_of_a_pruned_block() {
     let (fixture, _) = create_damaged_store(true);
     fixture.database.prune_history(0).unwrap();
