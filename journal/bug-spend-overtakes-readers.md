@@ -24,4 +24,8 @@ A reviewer, a model, found two on node processes. A held cancellation reserved n
 
 Now a spend waits only if neither it nor a descendant is urgent, near its TTL or a spend of a script's output. `a_reader_does_not_delay_the_spend_of_a_script_output` and `a_descendant_with_an_urgent_fee_or_a_short_ttl_ends_the_wait_for_a_reader` failed before that.
 
+A second reviewer updated an oracle that a held spend read, and the spend expired. A spend with a reference input no longer waits, unless its client spends that too
+(`a_reader_does_not_delay_a_spend_that_has_a_reference_input`). A held spend can still lose to a later rival that the same keys sign and send to another node.
+With 60 readers of one spend's inputs, the search exceeded its work limit, and 28 of them expired.
+
 **Open.** Such spends still overtake, and so do the later ones of ten chained pairs, whose 20 s run concurrently. A complete fix must order readers in the producer's selection, for which there was no time. `an_urgent_spend_lands_after_the_reader_in_its_batch` is an expected failure.

@@ -45,20 +45,30 @@ impl Mempool {
         may_overtake && matches!(self.can_delay(now, spend, budget), Ok(true))
     }
 
-    /// Returns false if `spend` or a descendant is urgent, is near its TTL, or spends a script's
-    /// output, which strangers can contest and only a bundle reserves.
+    /// Returns false if `spend` or a descendant is urgent, is near its TTL, or depends on an output
+    /// that strangers can spend meanwhile: a script's output, or a reference input that its client
+    /// does not spend itself.
     fn can_delay(
         &self,
         now: Timestamp,
         spend: &Entry,
         budget: &mut TraversalBudget,
     ) -> Result<bool, WorkExhausted> {
+        let is_spent_by_client = |reference| {
+            (self.local.get_spender(reference))
+                .and_then(|id| self.local.get_entry(&id))
+                .is_some_and(|spender| spender.client == spend.client)
+        };
         let (mut ids, mut index) = (IndexSet::from([spend.transaction.id()]), 0);
         while let Some(entry) = ids.get_index(index).and_then(|id| self.local.get_entry(id)) {
             let transaction = &entry.transaction;
             budget.charge_work(transaction.inputs().len() as Work * INPUT_LOOKUP_WORK)?;
             if fees::is_urgent(&self.get_parameters().ledger, transaction, 0)
                 || self.compute_reader_deadline(entry) <= now
+                || !transaction
+                    .reference_inputs()
+                    .iter()
+                    .all(is_spent_by_client)
                 || (transaction.inputs().iter()).any(|input| self.is_locked_by_script(input))
             {
                 return Ok(false);

@@ -198,3 +198,17 @@ fn a_descendant_with_an_urgent_fee_or_a_short_ttl_ends_the_wait_for_a_reader() {
         assert_eq!(node.get_sealed_ids().len(), 4);
     }
 }
+
+#[test]
+fn a_reader_does_not_delay_a_spend_that_has_a_reference_input() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let (reference, output) = &network.funds[2];
+    let builder = (network.begin_payment(1)).add_reference_input(*reference, output);
+    let batch = vec![
+        create_script_reader(&network, 0, 1),
+        network.sign_transaction(builder),
+    ];
+    submit_batch(&mut node, batch.clone());
+    assert_eq!(node.get_sealed_ids(), collect_ids(&batch));
+}
