@@ -53,3 +53,7 @@ four more lookups, and a sort of the address's skipped outputs if it misses the 
 
 **Tests.** `paging` in `surge-node/tests/api`. With the first fix, `pages_of_two_nodes_under_one_block_form_one_list_during_a_backfill`
 omitted 4 of 20 outputs, and `v1_pages_without_a_block_form_one_list_in_any_request_order_and_across_restarts` failed too.
+
+**A client that polls.** A further tester, a model, showed that such a client keeps the provisional order under `/api/v0` without a time limit, so pages
+from two nodes omitted 40 to 47 of 180 outputs. Any change of its order would instead break a listing at that one node, so none was built.
+`blockfrost_pages_of_two_nodes_form_one_list_for_a_client_that_listed_during_a_backfill` is expected to fail.

@@ -360,6 +360,23 @@ mod known_issues {
 
     #[tokio::test]
     #[should_panic(expected = "pages in two orders omit outputs")]
+    async fn blockfrost_pages_of_two_nodes_form_one_list_for_a_client_that_listed_during_a_backfill()
+     {
+        let mut fixture = Fixture::start().await;
+        let blocks = fixture.skip_payments();
+        fixture.get_page("/api/v0", 1, "").await;
+        for block in &blocks {
+            fixture.backfill_block(block).await;
+        }
+        let other = Fixture::start_with_blocks(&blocks).await;
+        let first = fixture.get_page("/api/v0", 1, "").await;
+        let second = other.get_page("/api/v0", 2, "").await;
+        let omitted_count = count_omitted([&first, &second], &blocks);
+        assert_eq!(omitted_count, 0, "pages in two orders omit outputs");
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "pages in two orders omit outputs")]
     async fn pages_of_a_node_whose_backfill_has_stalled_form_one_list_with_the_chain_order() {
         let mut stalled = Fixture::start().await;
         let blocks = stalled.skip_payments();
