@@ -13,3 +13,6 @@
 **Tests.** `queries_apply_a_due_epoch_transition`, `the_feed_applies_a_due_epoch_transition` and `the_bundled_ancestors_of_a_payment_are_checked_after_a_due_epoch_transition` fail without the fix.
 
 **What remains.** A transaction that was checked before the epoch began keeps its verdict until a later block or recheck.
+
+**Open.** A reviewing tester, a model, found that the entry node revalidates its own admissions only at the epoch's first block, up to 2.4 s after its feed
+has retracted them. There was no time for a fix. `the_list_omits_an_admission_that_an_epoch_invalidates_before_its_first_block` is expected to fail.

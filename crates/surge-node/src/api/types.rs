@@ -170,8 +170,8 @@ pub enum TransactionStatus {
     },
     /// Neither on the chain nor admitted by this node. The single lookup answers 404 instead.
     Unknown,
-    /// The transaction may be in a block that this node has not fetched yet. The single lookup
-    /// answers 503 instead.
+    /// The transaction may be in a block that this node has not fetched yet, or the node is still
+    /// reading it from its disk. The single lookup answers 503 instead.
     Unavailable,
 }
 

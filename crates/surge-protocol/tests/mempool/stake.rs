@@ -445,8 +445,9 @@ fn the_bundled_ancestors_of_a_payment_are_checked_after_a_due_epoch_transition()
     assert_eq!(node.list_pending().len(), 3);
 }
 
-#[test]
-fn the_feed_follows_an_epoch_transition_before_its_first_block() {
+/// Returns a node one step before an epoch, a withdrawal that is valid until then, and one that is
+/// valid from then on.
+pub fn create_withdrawals_before_epoch() -> (TestNode, [Transaction; 2]) {
     let (mut node, [withdrawal, zero_withdrawal]) = create_withdrawals_at_epoch_start();
     let (network, epoch_start_time) = (node.network.clone(), node.effects.now);
     let builder =
@@ -459,6 +460,13 @@ fn the_feed_follows_an_epoch_transition_before_its_first_block() {
     );
     let stale = surge_ledger::verify_transaction(&built.unwrap().bytes).unwrap();
     node.effects.now = epoch_start_time - STEP;
+    (node, [stale, withdrawal])
+}
+
+#[test]
+fn the_feed_follows_an_epoch_transition_before_its_first_block() {
+    let (mut node, [stale, withdrawal]) = create_withdrawals_before_epoch();
+    let epoch_start_time = node.effects.now + STEP;
     node.receive_transactions(&[stale.clone(), withdrawal.clone()]);
     let mut subscriber = crate::feed::Subscriber::new(&node);
     for expected in [stale, withdrawal] {

@@ -70,7 +70,7 @@ pub async fn get_transaction_status(
             "transaction {id} is not on the chain, and this node has not admitted it"
         ))),
         TransactionStatus::Unavailable => Err(ApiError::unavailable(format!(
-            "transaction {id} may be in a block whose data this node lacks; ask another node"
+            "transaction {id} may be in a block whose data this node lacks, or is still being read from its disk; retry, or ask another node"
         ))),
         _ => Ok(Json(report)),
     }
