@@ -16,3 +16,6 @@ A fix needs a report that states the step, for which there was no time. `pause_t
 
 **Tests.** `pause_that_monotonic_time_omits_ages_the_evidence` and `forward_step_ages_the_evidence_until_a_later_report_refutes_it` in `surge-protocol`, and
 `view_from_before_a_pause_that_the_uptime_omits_answers_503` in `surge-node`.
+
+**Review.** A tester, a model, showed the shared pause on node processes. One paused pool with 1% suffices, because only the peers that have answered since the step count.
+The 404 lasted 0.3 s, or up to 12 s while the other pools stayed unreachable. An untried fix counts the stake that has not answered against the refutation.

@@ -34,3 +34,6 @@ tell how a nonce was chosen, so no release needs a change. A pool that crashes b
 reset link again, and a peer can replay its certificate. That is the [repeated past](bug-lost-record-and-clock-step.md).
 
 **Tests.** `tests/node/reset_without_record.rs`. `completed_reset_gives_no_consent_to_a_later_reset` covers the first regression. Its module `known_issues` has both stalls and the replay.
+
+**A restart.** A further tester, a model, restarted such a pool between its reset vote and the certificate. Nothing was confirmed in three of three runs,
+although all stake was reset and online. Deleting the record ends that. Storing the last reset vote is an untried fix.

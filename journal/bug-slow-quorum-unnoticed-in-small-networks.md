@@ -29,7 +29,7 @@ Those figures include what the slow nodes refuse themselves. Seed 2172's case pa
 **Cost.** In a small network, every node reduces its EBs and its release once over a quarter of the stake has been short of CPU time for 80 s.
 A reconnection or a report without a shortage restarts that time, so an intermittent shortage counts only through the dialed peers, as in the third release.
 
-**What remains.** The case of seed 1700, although that seed passes under the leader schedule of protocol version 4. The guess that it has the same cause was wrong. Three of its five nodes have 0.01 cores, and two of those are wiped. With every producer
+**What remains.** Seed 1700. The guess that it has the same cause was wrong. Three of its five nodes have 0.01 cores, and two of those are wiped. With every producer
 informed, 340 to 590 kB landed in the failing minutes. [A backoff of the EB size](randomized-seeds.md#a-backoff-of-the-eb-size) did not help either. What limits it is not known.
 
 **Tests.** `inbound_pools_make_the_quorum_slow_only_with_over_a_quarter_of_the_stake` and
