@@ -12,7 +12,12 @@
 
 **Tests.** `queries_apply_a_due_epoch_transition`, `the_feed_applies_a_due_epoch_transition` and `the_bundled_ancestors_of_a_payment_are_checked_after_a_due_epoch_transition` fail without the fix.
 
-**What remains.** A transaction that was checked before the epoch began keeps its verdict until a later block or recheck.
+## The entry node's own admissions
 
-**Open.** A reviewing tester, a model, found that the entry node revalidates its own admissions only at the epoch's first block, up to 2.4 s after its feed
-has retracted them. There was no time for a fix. `the_list_omits_an_admission_that_an_epoch_invalidates_before_its_first_block` is expected to fail.
+A reviewing tester, a model, found that the entry node revalidated its own admissions only at the epoch's first block, up to 2.4 s after its feed had retracted them.
+
+**Fix.** The first tick of an epoch at which the node may report its chain revalidates every tracked transaction with a stake action. The list follows the clock by at most one service interval, 100 ms, if the work budget suffices.
+
+**Cost.** One pass over the tracked transactions per epoch, and one transition if any has a stake action.
+
+**Test.** `the_list_omits_an_admission_that_an_epoch_invalidates_before_its_first_block` was an expected failure.

@@ -156,6 +156,16 @@ impl Mempool {
         self.revalidate_transactions(effects, affected_ids);
     }
 
+    /// Revalidates the stake actions once per epoch, because rewards and pools change with the slot,
+    /// even without a block.
+    pub(super) fn follow_epoch(&mut self, effects: &Effects) {
+        let epoch = self.config.get_epoch(self.get_slot(effects));
+        if std::mem::replace(&mut self.revalidated_epoch, epoch) != epoch {
+            let ids = (self.local).collect_ids(|entry| entry.transaction.has_stake_actions());
+            self.revalidate_transactions(effects, ids);
+        }
+    }
+
     pub(super) fn mark_selected(&mut self, batch: AppliedBatch) {
         let ids = self.local.collect_ids(|entry| {
             !entry.stage.is_selected() && batch.contains(&entry.transaction.id())

@@ -62,7 +62,7 @@ use surge_consensus::{
     AnnouncementId, BundleHash, ChainConfig, Parameters, Timestamp, VerifiedBundle,
 };
 use surge_crypto::ed25519;
-use surge_ledger::{Slot, VerifiedTransaction};
+use surge_ledger::{Epoch, Slot, VerifiedTransaction};
 
 use self::{
     answers::{Answer, AnswerQueue},
@@ -165,6 +165,8 @@ pub struct Mempool {
     views: Views,
     /// Those of a block forged now, which differ from the tip's until an epoch's first block.
     parameters: Arc<Parameters>,
+    /// The epoch at the last call of [`Self::follow_epoch`].
+    revalidated_epoch: Epoch,
     next_service_time: Timestamp,
     next_backlog_time: Timestamp,
     counters: Counters,
@@ -223,6 +225,7 @@ impl Mempool {
             bundler: Bundler::new(node_key),
             pool: BundlePool::new(config.clone()),
             scripts: Default::default(),
+            revalidated_epoch: config.get_epoch(config.get_slot(effects.now)),
             next_service_time: effects.now,
             next_backlog_time: effects.now,
             counters: Counters::default(),
@@ -334,6 +337,7 @@ impl Mempool {
         if effects.readiness.may_report_chain() {
             self.check_index(effects);
             self.retry_failed_load(effects);
+            self.follow_epoch(effects);
             self.handle_deadlines(effects);
             self.revive_expiries(effects);
             self.reload_expiries(effects);

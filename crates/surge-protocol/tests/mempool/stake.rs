@@ -447,7 +447,7 @@ fn the_bundled_ancestors_of_a_payment_are_checked_after_a_due_epoch_transition()
 
 /// Returns a node one step before an epoch, a withdrawal that is valid until then, and one that is
 /// valid from then on.
-pub fn create_withdrawals_before_epoch() -> (TestNode, [Transaction; 2]) {
+fn create_withdrawals_before_epoch() -> (TestNode, [Transaction; 2]) {
     let (mut node, [withdrawal, zero_withdrawal]) = create_withdrawals_at_epoch_start();
     let (network, epoch_start_time) = (node.network.clone(), node.effects.now);
     let builder =
@@ -478,4 +478,13 @@ fn the_feed_follows_an_epoch_transition_before_its_first_block() {
         );
         node.effects.now = epoch_start_time;
     }
+}
+
+#[test]
+fn the_list_omits_an_admission_that_an_epoch_invalidates_before_its_first_block() {
+    let (mut node, [stale, _]) = create_withdrawals_before_epoch();
+    node.submit_transaction(&stale).unwrap();
+    node.advance_step();
+    assert_eq!(node.list_pending(), [], "an invalid admission is listed");
+    assert!(!node.get_expiry(&stale).unwrap().is_final);
 }

@@ -19,12 +19,3 @@ fn an_expiry_becomes_final_although_a_crash_interrupts_the_rollback_of_a_committ
         node.commit_branch();
     });
 }
-
-#[test]
-#[should_panic(expected = "an invalid admission is listed")]
-fn the_list_omits_an_admission_that_an_epoch_invalidates_before_its_first_block() {
-    let (mut node, [stale, _]) = crate::stake::create_withdrawals_before_epoch();
-    node.submit_transaction(&stale).unwrap();
-    node.advance_step();
-    assert_eq!(node.list_pending(), [], "an invalid admission is listed");
-}
