@@ -103,7 +103,7 @@ impl Directory {
 
     /// Like [`Self::lock`], but writes no format file. Also returns whether an intact one exists.
     pub fn lock_without_binding(&self) -> Result<(File, bool)> {
-        fs::create_dir_all(&self.root)?;
+        create_directory_tree(&self.root)?;
         let lock = lock_directory(&self.root)?;
         let path = self.root.join(FORMAT_FILE_NAME);
         if path.try_exists()? {
@@ -179,6 +179,14 @@ pub fn create_directory(parent: &Path, name: &str) -> io::Result<PathBuf> {
     fs::create_dir_all(&path)?;
     sync_parent(&path)?;
     Ok(path)
+}
+
+/// Durably creates the directory `path` and its missing ancestors.
+pub fn create_directory_tree(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|path| !path.exists()).count();
+    fs::create_dir_all(&path)?;
+    (path.ancestors().take(missing_count)).try_for_each(sync_parent)
 }
 
 /// Opens a file whose absence means that the store is corrupt.

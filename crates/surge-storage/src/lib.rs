@@ -48,7 +48,7 @@ mod tests;
 
 pub use backup::{RestoredBackup, restore_backup};
 pub use database::Database;
-pub use directory::lock_directory;
+pub use directory::{create_directory_tree, lock_directory};
 pub use error::StorageError;
 pub use history::{HistoryIndex, IndexedBlock, IndexedRange, Posting, PostingAmount, Totals};
 pub use outputs::{ListingOrder, OutputOrder};

@@ -53,3 +53,12 @@ fn start_syncs_the_current_versions_before_it_deletes_older_files() {
         assert_synced(file);
     }
 }
+
+#[test]
+fn every_new_ancestor_of_the_data_directory_is_durable() {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    open_database(&fixture.network, &directory.path().join("nodes/first/data"));
+    for entry in ["nodes", "nodes/first", "nodes/first/data"] {
+        assert_synced(entry);
+    }
+}

@@ -1,6 +1,5 @@
 //! The key files of a pool, and the operations on them that need no node.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -100,7 +99,7 @@ impl PoolDirectory {
         ] {
             check_absent(&self.dir.join(name))?;
         }
-        fs::create_dir_all(&self.dir)
+        surge_storage::create_directory_tree(&self.dir)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;
         let cold_key = self.create_offline_key(KeyRole::Cold)?;
         self.create_node_keys(CertifiedKesKey::generate(&cold_key, 0, kes_period), None)

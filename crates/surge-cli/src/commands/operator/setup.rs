@@ -1,6 +1,5 @@
 //! `surge genesis` and `surge config`.
 
-use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -134,7 +133,7 @@ impl ConfigCommand {
             };
             options.renew_initial_key()?;
         }
-        fs::create_dir_all(&self.dir)
+        surge_storage::create_directory_tree(&self.dir)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;
         write_json(&self.dir.join(&config.genesis_file), &genesis)?;
         if !keys_file.exists() {
