@@ -23,8 +23,11 @@ pub const PUBLIC_FILE_MODE: u32 = 0o666;
 /// Reads a JSON file, which may start with the byte order mark that Windows editors write.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, NodeError> {
     let text = fs::read_to_string(path).map_err(|error| NodeError::in_file(path, error))?;
+    parse_json(&text).map_err(|error| NodeError::in_file(path, error))
+}
+
+pub(crate) fn parse_json<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
     serde_json::from_str(text.trim_start_matches('\u{feff}'))
-        .map_err(|error| NodeError::in_file(path, error))
 }
 
 /// Reads a key file with its archived voting keys, and refuses one to which other users have access.
@@ -74,6 +77,10 @@ pub fn update_keys<E: From<NodeError>>(
     // Replacing a symbolic link would leave the old keys in its target.
     let target_path = path.canonicalize().map_err(convert_error)?;
     let _lock = lock_replaceable_file(&target_path).map_err(convert_error)?;
+    // A copy holds KES periods that the key file erases. The lock proves that its writer has ended.
+    if let Err(error) = remove_temporary_files(&target_path) {
+        tracing::warn!(%error, "cannot delete the temporary copies of keys_file");
+    }
     if let Some(keys) = change_keys(read_keys(path)?)? {
         write_keys(&target_path, &keys)?;
     }
@@ -113,11 +120,28 @@ fn write_temporary_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<(Nam
     let path = path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     let mut file = tempfile::Builder::new()
+        .prefix(&get_temporary_prefix(&path))
         .permissions(fs::Permissions::from_mode(mode))
         .tempfile_in(directory)?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     Ok((file, File::open(directory)?))
+}
+
+fn get_temporary_prefix(path: &Path) -> String {
+    format!(".{}.tmp-", path.file_name().unwrap_or_default().display())
+}
+
+/// Deletes the files that interrupted calls of [`write_temporary_file`] have left for `path`.
+fn remove_temporary_files(path: &Path) -> io::Result<()> {
+    let prefix = get_temporary_prefix(path);
+    for entry in fs::read_dir(path.with_file_name("."))? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(&prefix) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 /// Erases the KES periods before that of `slot` from the key file, so that a stolen file cannot
@@ -139,4 +163,26 @@ pub(crate) fn evolve_key_file(
         tracing::info!(period = pool.kes.period(), "evolving the KES key on disk");
         Ok(Some(keys))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use surge_consensus::generate_pool;
+
+    use super::*;
+
+    #[test]
+    fn an_update_deletes_the_copy_of_a_key_file_that_a_crash_has_left() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("keys.json");
+        write_keys(&path, &generate_pool(&[1; 32], 1).keys).unwrap();
+        let copy_paths = ["keys.json", "keys.json.old"].map(|name| {
+            let (bytes, path) = (fs::read(&path).unwrap(), path.with_file_name(name));
+            let (file, _) = write_temporary_file(&path, &bytes, PRIVATE_FILE_MODE).unwrap();
+            file.keep().unwrap().1
+        });
+        update_keys::<NodeError>(&path, |_| Ok(None)).unwrap();
+        assert_eq!(copy_paths.map(|path| path.exists()), [false, true]);
+        read_keys(&path).unwrap();
+    }
 }
