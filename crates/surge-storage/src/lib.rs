@@ -51,7 +51,7 @@ pub use database::Database;
 pub use directory::{create_directory_tree, lock_directory};
 pub use error::StorageError;
 pub use history::{HistoryIndex, IndexedBlock, IndexedRange, Posting, PostingAmount, Totals};
-pub use outputs::{ListingOrder, OutputOrder};
+pub use outputs::OutputOrder;
 pub use priority::lower_thread_priority;
 pub use reader::Reader;
 pub use schema::{BlockRecord, CommitRecord};

@@ -1,15 +1,20 @@
 //! Options in the base URL, for clients that can set neither a header nor a query parameter.
 //!
-//! Every route is also served under `/token/{secret}`, and `/api/v0` also under `/pending`.
+//! Every route is also served under `/token/{secret}` and `/by-reference`, and `/api/v0` also under
+//! `/pending`. They combine in that order.
 
 use axum::extract::Request;
 use percent_encoding::percent_decode_str;
+
+use super::listing_order::ListingOrder;
+use super::types::REFERENCE_ORDER_PREFIX;
 
 #[derive(Clone, Default)]
 pub struct BaseUrlOptions {
     pub token: Option<Vec<u8>>,
     /// Whether lists of outputs reflect this node's pending transactions.
     pub includes_pending: bool,
+    pub listing_order: ListingOrder,
 }
 
 /// Moves the options from the path of `request` to its extensions. It must run before routing.
@@ -21,6 +26,11 @@ pub fn extract_options(mut request: Request) -> Request {
     {
         options.token = Some(percent_decode_str(&rest[..end]).collect());
         path = &rest[end..];
+    }
+    if let Some(rest) = path.strip_prefix(REFERENCE_ORDER_PREFIX)
+        && rest.starts_with('/')
+    {
+        (options.listing_order, path) = (ListingOrder::Reference, rest);
     }
     if let Some(rest) = path.strip_prefix("/pending")
         && rest.starts_with("/api/v0/")

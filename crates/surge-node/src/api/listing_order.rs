@@ -5,78 +5,38 @@
 //! the outputs of the skipped blocks. Those are adjacent in every list, so the node knows each page
 //! that neither starts nor ends among them.
 //!
-//! Two cases cannot take a 503 for the other pages, and get the node's provisional order: a stalled
-//! backfill, and a listing that starts under `/api/v0`, where Mesh reads any error as an empty list.
+//! The other pages get 503, for good if the backfill cannot finish. A client that needs no chain order
+//! selects [`ListingOrder::Reference`], which every node knows. Only the request selects the order,
+//! because a node cannot tell which requests, at which nodes, form one list.
 
-use std::num::NonZero;
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use itertools::Itertools;
-use lru::LruCache;
-use parking_lot::Mutex;
+use axum::response::{IntoResponse, Response};
+use itertools::{Either, Itertools};
 use surge_consensus::{AppliedBlock, Height};
 use surge_ledger::{OutputKey, OutputReference};
-use surge_protocol::Problem;
-use surge_storage::ListingOrder;
 use tokio::time::Instant;
 
-use super::access::ClientId;
 use super::chain::Chain;
 use super::error::{ApiError, ApiResult};
 use super::paging::Paging;
 use super::state::{ApiState, QueryClass};
+use super::types::{REFERENCE_ORDER_PREFIX, UNKNOWN_ORDER_HEADER};
 
 /// Time for which a query waits for the chain order, which the store builds just after the backfill.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(2);
 const ORDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-const MAX_SDK_LISTING_COUNT: NonZero<usize> = NonZero::new(65_536).unwrap();
-/// A client that has requested no page of a list for this long has no listing in progress. Page
-/// numbers cannot tell: requests overlap, and several programs can share an address or a token.
-const SDK_IDLE_TIMEOUT: Duration = Duration::from_mins(10);
-
-struct SdkListing {
-    unordered_heights: Range<Height>,
-    requested_at: Instant,
-}
-
-/// The listings under `/api/v0` that have started during a backfill. They cannot name a block.
-#[derive(Default)]
-pub struct SdkListings(Mutex<Option<LruCache<(ClientId, OutputKey), SdkListing>>>);
-
-impl SdkListings {
-    /// Replaces `order` with that of the listing of `key` that `client` continues or starts.
-    fn adjust_order(
-        &self,
-        order: &mut ListingOrder,
-        client: ClientId,
-        key: &OutputKey,
-        is_first_page: bool,
-    ) {
-        let (mut listings, listing_key) = (self.0.lock(), (client, key.clone()));
-        let heights = &mut order.unordered_heights;
-        let previous = listings
-            .as_ref()
-            .and_then(|listings| listings.peek(&listing_key));
-        // A higher end belongs to a later import.
-        match previous.filter(|listing| {
-            listing.requested_at.elapsed() < SDK_IDLE_TIMEOUT
-                && heights.end <= listing.unordered_heights.end
-        }) {
-            Some(listing) => *heights = listing.unordered_heights.clone(),
-            None if is_first_page && heights.start < heights.end => {}
-            None => return,
-        }
-        order.is_provisional = true;
-        let listing = SdkListing {
-            unordered_heights: heights.clone(),
-            requested_at: Instant::now(),
-        };
-        let listings = listings.get_or_insert_with(|| LruCache::new(MAX_SDK_LISTING_COUNT));
-        listings.put(listing_key, listing);
-    }
+/// The order of a list of outputs.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum ListingOrder {
+    #[default]
+    Chain,
+    /// By transaction id and index. Pending outputs follow the others.
+    Reference,
 }
 
 /// The list of the outputs with `key` after `block`.
@@ -84,39 +44,46 @@ pub struct Listing<'a> {
     pub block: &'a AppliedBlock,
     pub key: &'a OutputKey,
     pub order: ListingOrder,
+    /// The blocks among whose outputs the node does not know `order`.
+    pub unordered_heights: Range<Height>,
 }
 
 impl Chain<'_> {
-    /// `sdk_client` is the client of a request under `/api/v0`.
-    pub fn begin_listing<'a, const MAX_SIZE: usize>(
+    pub fn begin_listing<'a>(
         &self,
         block: &'a AppliedBlock,
         key: &'a OutputKey,
-        sdk_client: Option<ClientId>,
-        paging: Paging<MAX_SIZE>,
+        order: ListingOrder,
     ) -> ApiResult<Listing<'a>> {
-        // Every peer may have pruned the skipped blocks, so the chain order may never be known.
-        let is_backfill_stalled = (self.readiness.problems().iter())
-            .any(|problem| matches!(problem, Problem::BackfillStalled(_)));
-        let mut order = self.state.output_order.select_order(
-            &self.state.database,
+        let unordered_heights = match order {
+            ListingOrder::Chain => {
+                (self.state.output_order).get_unordered_heights(&self.state.database, block)?
+            }
+            ListingOrder::Reference => 0..0,
+        };
+        Ok(Listing {
             block,
-            self.view.confirmed.height,
-            is_backfill_stalled,
-        )?;
-        if let Some(client) = sdk_client {
-            (self.state.sdk_listings).adjust_order(
-                &mut order,
-                client,
-                key,
-                paging.get_offset() == 0,
-            );
-        }
-        Ok(Listing { block, key, order })
+            key,
+            order,
+            unordered_heights,
+        })
     }
 }
 
 impl Listing<'_> {
+    /// Iterates over the list or its reverse, without the reference cache.
+    pub fn iter_references(&self, is_reversed: bool) -> impl Iterator<Item = OutputReference> {
+        let (ledger, heights) = (&self.block.ledger, self.unordered_heights.clone());
+        let references = ledger.iter_provisional_references(self.key, heights, is_reversed);
+        match (self.order, is_reversed) {
+            (ListingOrder::Chain, _) => Either::Left(references),
+            (ListingOrder::Reference, false) => Either::Right(references.sorted_unstable()),
+            (ListingOrder::Reference, true) => {
+                Either::Right(references.sorted_unstable_by_key(|reference| Reverse(*reference)))
+            }
+        }
+    }
+
     /// Returns the page of `items`, or `None` if the node lacks the order that decides its items.
     /// They must be in the order of their references in this list, in the direction of `paging`.
     pub fn select_page<T, const MAX_SIZE: usize>(
@@ -128,7 +95,7 @@ impl Listing<'_> {
         let mut items = items.fuse();
         let previous = (paging.get_offset().checked_sub(1)).and_then(|index| items.nth(index));
         let page = Vec::from_iter(items.by_ref().take(paging.get_size()));
-        if self.order.is_provisional || self.order.unordered_heights.is_empty() {
+        if self.unordered_heights.is_empty() {
             return Some(page);
         }
         let next = items.next();
@@ -144,7 +111,7 @@ impl Listing<'_> {
     /// Returns whether the chain order has the same outputs on each side of the boundary between
     /// `left` and `right`.
     fn is_boundary_known(&self, left: OutputReference, right: OutputReference) -> bool {
-        let (ledger, heights) = (&self.block.ledger, &self.order.unordered_heights);
+        let (ledger, heights) = (&self.block.ledger, &self.unordered_heights);
         let is_unordered = |reference: &_| ledger.is_unordered(reference, heights);
         if ![left, right].iter().all(is_unordered) {
             return true;
@@ -165,12 +132,12 @@ impl Listing<'_> {
 
 impl ApiState {
     /// Like [`Self::query_chain`], for a `query` that returns `None` if [`Listing::select_page`] does.
-    /// It then waits for the chain order without a thread, and fails with 503 after [`ORDER_TIMEOUT`].
-    pub(super) async fn query_page<T: Send + 'static>(
+    /// It then waits for the chain order without a thread, and answers 503 after [`ORDER_TIMEOUT`].
+    pub(super) async fn query_page(
         self: Arc<Self>,
         class: QueryClass,
-        query: impl FnOnce(&Chain) -> ApiResult<Option<T>> + Clone + Send + 'static,
-    ) -> ApiResult<T> {
+        query: impl FnOnce(&Chain) -> ApiResult<Option<Response>> + Clone + Send + 'static,
+    ) -> ApiResult<Response> {
         if let Some(page) = self.clone().query_chain(class, query.clone()).await? {
             return Ok(page);
         }
@@ -185,11 +152,13 @@ impl ApiState {
         while !get_heights().is_empty() && Instant::now() < deadline {
             tokio::time::sleep(ORDER_POLL_INTERVAL).await;
         }
-        self.query_chain(class, query).await?.ok_or_else(|| {
-            ApiError::unavailable(
+        Ok(self.query_chain(class, query).await?.unwrap_or_else(|| {
+            let error = ApiError::unavailable(format!(
                 "this page starts or ends among the outputs of blocks that this node has not backfilled yet, \
-                 so their order is unknown; raise `count`, or ask another node",
-            )
-        })
+                 so their chain order is unknown; ask another node, or read all pages with \
+                 `{REFERENCE_ORDER_PREFIX}` in the base URL"
+            ));
+            ([(UNKNOWN_ORDER_HEADER, "true")], error).into_response()
+        }))
     }
 }

@@ -7,10 +7,9 @@ use surge_ledger::{AssetId, Credential, EncodedOutput, Output, OutputKey, Output
 use surge_protocol::mempool::PendingView;
 
 use super::ApiState;
-use super::access::ClientId;
 use super::chain::{BlockSelector, Chain};
 use super::error::ApiResult;
-use super::listing_order::Listing;
+use super::listing_order::{Listing, ListingOrder};
 use super::paging::Paging;
 
 /// The state whose outputs a list has.
@@ -38,7 +37,7 @@ pub fn iter_unspent(block: &AppliedBlock, key: &OutputKey) -> impl Iterator<Item
 /// hash of the block that it reflects. Returns `None` if [`Listing::select_page`] does.
 pub fn list_outputs<const MAX_SIZE: usize>(
     chain: &Chain,
-    sdk_client: Option<ClientId>,
+    order: ListingOrder,
     source: OutputSource,
     key: &OutputKey,
     asset: Option<&AssetId>,
@@ -46,8 +45,7 @@ pub fn list_outputs<const MAX_SIZE: usize>(
 ) -> ApiResult<Option<(BlockHash, Vec<ListedOutput>)>> {
     match source {
         OutputSource::Block(selector) => {
-            let listing =
-                chain.begin_listing(chain.select_state(selector)?, key, sdk_client, paging)?;
+            let listing = chain.begin_listing(chain.select_state(selector)?, key, order)?;
             let page = chain.read_references(&listing, paging.is_reversed(), |references| {
                 select_page(&listing, references, &CreatedOutputs::new(), asset, paging)
             });
@@ -56,8 +54,7 @@ pub fn list_outputs<const MAX_SIZE: usize>(
         OutputSource::Pending => {
             let pending = chain.state.pending.read_view();
             let chain = &chain.align_with(&pending)?;
-            let listing =
-                chain.begin_listing(chain.get_verified_tip()?, key, sdk_client, paging)?;
+            let listing = chain.begin_listing(chain.get_verified_tip()?, key, order)?;
             let (mut references, created) = chain.read_references(&listing, false, |references| {
                 apply_pending(chain, &pending, key, references)
             });

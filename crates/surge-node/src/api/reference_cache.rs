@@ -17,7 +17,7 @@ use surge_ledger::{OutputKey, OutputReference};
 use surge_protocol::ChainView;
 
 use super::chain::{Chain, get_blocks_after};
-use super::listing_order::Listing;
+use super::listing_order::{Listing, ListingOrder};
 
 /// A key is cached after a scan that takes this long.
 const SLOW_SCAN_DURATION: Duration = Duration::from_millis(2);
@@ -54,12 +54,11 @@ impl Chain<'_> {
         consume: impl FnOnce(&mut dyn Iterator<Item = OutputReference>) -> T,
     ) -> T {
         let (block, key) = (listing.block, listing.key);
-        let unordered_heights = listing.order.unordered_heights.clone();
+        let unordered_heights = listing.unordered_heights.clone();
         let cache = &self.state.reference_cache;
-        let is_cacheable = block.hash == self.view.tip().hash;
-        if is_cacheable
-            && let Some(list) = cache.get_list(&self.view, key, unordered_heights.clone())
-        {
+        let is_cacheable =
+            listing.order == ListingOrder::Chain && block.hash == self.view.tip().hash;
+        if is_cacheable && let Some(list) = cache.get_list(&self.view, key, unordered_heights) {
             let mut references = list.references.iter().copied();
             return match is_reversed {
                 false => consume(&mut references),
@@ -67,11 +66,7 @@ impl Chain<'_> {
             };
         }
         let started_at = Instant::now();
-        let result = consume(&mut block.ledger.iter_provisional_references(
-            key,
-            unordered_heights,
-            is_reversed,
-        ));
+        let result = consume(&mut listing.iter_references(is_reversed));
         if is_cacheable
             && started_at.elapsed() >= SLOW_SCAN_DURATION
             && cache.get_entry(key).is_none()

@@ -22,7 +22,6 @@ use super::chain::Chain;
 use super::error::ApiResult;
 use super::genesis_outputs::GenesisOutputs;
 use super::history::Indexer;
-use super::listing_order::SdkListings;
 use super::pending::PendingTransactions;
 use super::quota::{CLIENT_QUOTA, ClientQuota};
 use super::reference_cache::ReferenceCache;
@@ -74,7 +73,6 @@ pub struct ApiState {
     pub(super) fee_floor: Mutex<FeeFloor>,
     pub(super) reference_cache: ReferenceCache,
     pub(super) output_order: OutputOrder,
-    pub(super) sdk_listings: SdkListings,
 
     /// The protocol's time, the host's uptime and the wall clock's time.
     last_tick_time: Mutex<Option<(Timestamp, Duration, Timestamp)>>,
@@ -103,7 +101,6 @@ impl ApiState {
             config,
             genesis: GenesisOutputs::new(&genesis.ledger),
             output_order: OutputOrder::default(),
-            sdk_listings: SdkListings::default(),
             database,
             submissions,
             metrics,

@@ -20,6 +20,11 @@ pub const MAX_SUBMIT_BATCH_COUNT: usize = 1_000;
 /// Maximum number of ids in a [`StatusBatchRequest`].
 pub const MAX_STATUS_BATCH_COUNT: usize = 10_000;
 
+/// The prefix of a path under which lists of outputs are sorted by reference.
+pub const REFERENCE_ORDER_PREFIX: &str = "/by-reference";
+/// Marks the 503 of a page that the node can serve only under [`REFERENCE_ORDER_PREFIX`].
+pub const UNKNOWN_ORDER_HEADER: &str = "surge-unknown-order";
+
 /// The body of every error response.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ErrorBody {

@@ -72,12 +72,8 @@ impl Fixture {
     async fn try_list_outputs(&self, prefix: &str, query: &str) -> Option<Vec<OutputReference>> {
         let address = &self.network.wallet_address;
         let path = format!("{prefix}/addresses/{address}/utxos?order=desc&{query}");
-        let references = self.try_get_rows(&path).await?.into_iter().map(|row| {
-            let id = row.get("tx_hash").unwrap_or(&row["transaction_id"]);
-            let id: surge_ledger::TransactionId = serde_json::from_value(id.clone()).unwrap();
-            id.get_output_reference(0)
-        });
-        Some(references.collect())
+        let rows = self.try_get_rows(&path).await?;
+        Some(rows.iter().map(parse_reference).collect())
     }
 
     async fn try_get_page(
@@ -92,6 +88,19 @@ impl Fixture {
 
     async fn get_page(&self, prefix: &str, page: usize, query: &str) -> Vec<OutputReference> {
         self.try_get_page(prefix, page, query).await.unwrap()
+    }
+
+    /// Returns the outputs of all pages after the first.
+    async fn list_later_pages(&self, prefix: &str, query: &str) -> Vec<OutputReference> {
+        let mut listed = Vec::new();
+        for page in 2.. {
+            let references = self.get_page(prefix, page, query).await;
+            if references.is_empty() {
+                break;
+            }
+            listed.extend(references);
+        }
+        listed
     }
 
     /// Returns a transaction that mints one token for each of the key hashes with `owner_bytes`.
@@ -124,6 +133,13 @@ impl Fixture {
     }
 }
 
+fn parse_reference(row: &Value) -> OutputReference {
+    let id = row.get("tx_hash").unwrap_or(&row["transaction_id"]);
+    let id: surge_ledger::TransactionId = serde_json::from_value(id.clone()).unwrap();
+    let index = row.get("output_index").unwrap_or(&row["index"]);
+    id.get_output_reference(serde_json::from_value(index.clone()).unwrap())
+}
+
 fn list_created(block: &AppliedBlock) -> Vec<OutputReference> {
     let ids = block.diffs().flat_map(|diff| diff.transaction_ids());
     ids.map(|id| id.get_output_reference(0)).collect()
@@ -145,14 +161,15 @@ async fn pages_under_one_block_form_one_list_across_a_stalled_backfill_and_a_res
     let blocks = fixture.skip_payments();
     fixture.set_problems([Problem::BackfillStalled(1)]);
     let query = format!("&block={}", fixture.view.tip().hash);
-    let first = fixture.get_page("/v1", 1, "").await;
+    let prefix = "/by-reference/v1";
+    let first = fixture.get_page(prefix, 1, "").await;
     for block in &blocks {
         fixture.backfill_block(block).await;
-        let second = fixture.get_page("/v1", 2, &query).await;
-        assert_eq!(count_omitted([&first, &second], &blocks), 0);
+        let later = fixture.list_later_pages(prefix, &query).await;
+        assert_eq!(count_omitted([&first, &later], &blocks), 0);
         fixture = fixture.restart().await;
-        assert_eq!(fixture.get_page("/v1", 2, &query).await, second);
-        assert_eq!(fixture.get_page("/v1", 1, &query).await, first);
+        assert_eq!(fixture.list_later_pages(prefix, &query).await, later);
+        assert_eq!(fixture.get_page(prefix, 1, &query).await, first);
     }
 }
 
@@ -176,8 +193,11 @@ async fn pages_of_two_nodes_under_one_block_form_one_list_during_a_backfill() {
 
 /// Every answer has the outputs of that page of the chain order, so any answers form one list.
 #[tokio::test]
-async fn v1_pages_without_a_block_form_one_list_in_any_request_order_and_across_restarts() {
-    let prefix = "/v1";
+async fn pages_without_a_block_form_one_list_in_any_request_order_and_across_restarts() {
+    futures_util::future::join_all(PREFIXES.map(check_pages_without_a_block)).await;
+}
+
+async fn check_pages_without_a_block(prefix: &str) {
     let mut fixture = Fixture::start().await;
     let blocks = fixture.skip_payments();
     let expected = [(2, &blocks[0]), (1, &blocks[1])]
@@ -203,24 +223,24 @@ async fn v1_pages_without_a_block_form_one_list_in_any_request_order_and_across_
     }
 }
 
-/// Mesh reads a 503 as an empty wallet.
+/// Mesh reads a 503 as an empty wallet, so it needs this base URL.
 #[tokio::test]
 async fn pages_without_a_block_keep_the_order_of_their_first_page() {
-    for prefix in ["/api/v0", "/pending/api/v0"] {
+    for prefix in ["/by-reference/api/v0", "/by-reference/pending/api/v0"] {
         let mut fixture = Fixture::start().await;
         let blocks = fixture.skip_payments();
         let first = fixture.get_page(prefix, 1, "").await;
         for block in &blocks {
             fixture.backfill_block(block).await;
             fixture.include_transactions(&[]);
-            let second = fixture.get_page(prefix, 2, "").await;
-            assert_eq!(count_omitted([&first, &second], &blocks), 0, "{prefix}");
+            let later = fixture.list_later_pages(prefix, "").await;
+            assert_eq!(count_omitted([&first, &later], &blocks), 0, "{prefix}");
         }
         // Another list of the same client starts, and the first one continues.
         let other_first = fixture.get_page(prefix, 1, "").await;
-        let second = fixture.get_page(prefix, 2, "").await;
+        let later = fixture.list_later_pages(prefix, "").await;
         for first in [&first, &other_first] {
-            assert_eq!(count_omitted([first, &second], &blocks), 0, "{prefix}");
+            assert_eq!(count_omitted([first, &later], &blocks), 0, "{prefix}");
         }
         for (page, block) in [(1, &blocks[1]), (2, &blocks[0])] {
             let expected = Vec::from_iter(list_created(block).into_iter().rev());
@@ -281,19 +301,57 @@ async fn a_backfilling_node_continues_a_listing_of_another_node_only_in_the_chai
             "/api/v0/addresses/{address}/utxos/{asset}?count=1&page=2"
         )),
         check_page(format!("/api/v0/addresses/{address}/utxos?count=1&page=4")),
+        check_page(format!("/api/v0/assets/{asset}/addresses?count=1")),
     );
+    for page in 1..=3 {
+        let path = format!("/by-reference/api/v0/assets/{asset}/addresses?count=1&page={page}");
+        assert_eq!(
+            backfilling.get_json(&path).await,
+            complete.get_json(&path).await
+        );
+    }
 }
 
 #[tokio::test]
-async fn a_node_whose_backfill_has_stalled_serves_every_page() {
+async fn a_node_whose_backfill_has_stalled_serves_every_page_by_reference_like_any_other_node() {
     let mut fixture = Fixture::start().await;
     let blocks = fixture.skip_payments();
     fixture.set_problems([Problem::BackfillStalled(1)]);
-    for prefix in PREFIXES {
-        let first = fixture.get_page(prefix, 1, "").await;
+    let complete = Fixture::start_with_blocks(&blocks).await;
+    let address = fixture.network.wallet_address.clone();
+    for prefix in PREFIXES.map(|prefix| format!("/by-reference{prefix}")) {
+        let mut listed = fixture.get_page(&prefix, 1, "").await;
+        assert_eq!(listed, complete.get_page(&prefix, 1, "").await);
         fixture.include_transactions(&[]);
-        let second = fixture.get_page(prefix, 2, "").await;
-        assert_eq!(count_omitted([&first, &second], &blocks), 0, "{prefix}");
+        let later = fixture.list_later_pages(&prefix, "").await;
+        assert_eq!(later, complete.list_later_pages(&prefix, "").await);
+        listed.extend(later);
+        let key = OutputKey::Address(address.clone());
+        let mut expected = Vec::from_iter(complete.view.tip().ledger.iter_references(&key, false));
+        expected.sort_by_key(|reference| std::cmp::Reverse(*reference));
+        assert_eq!(listed, expected, "{prefix}");
+        let path = format!("{prefix}/addresses/{address}/utxos?count={PAGE_SIZE}&page=2");
+        let ascending = fixture.try_get_rows(&path).await.unwrap();
+        let actual = Vec::from_iter(ascending.iter().map(parse_reference));
+        expected.reverse();
+        assert_eq!(actual, expected[PAGE_SIZE..2 * PAGE_SIZE], "{prefix}");
+    }
+}
+
+#[tokio::test]
+async fn a_page_whose_chain_order_is_unknown_gets_503_with_a_header_under_every_prefix() {
+    let mut fixture = Fixture::start().await;
+    fixture.skip_payments();
+    fixture.set_problems([Problem::BackfillStalled(1)]);
+    let address = &fixture.network.wallet_address;
+    let responses = PREFIXES.map(|prefix| {
+        let path = format!("{prefix}/addresses/{address}/utxos?order=desc&count={PAGE_SIZE}");
+        fixture.begin_request(Method::GET, &path).send()
+    });
+    for response in futures_util::future::try_join_all(responses).await.unwrap() {
+        assert_eq!(response.status(), 503);
+        assert!(response.headers().contains_key("retry-after"));
+        assert!(response.headers().contains_key("surge-unknown-order"));
     }
 }
 
@@ -302,14 +360,15 @@ async fn a_second_stall_changes_no_page_of_an_earlier_block() {
     let mut fixture = Fixture::start().await;
     let blocks = fixture.skip_payments();
     fixture.set_problems([Problem::BackfillStalled(1)]);
-    let during_stall = fixture.get_page("/v1", 2, "&block=2").await;
+    let during_stall = fixture.get_page("/by-reference/v1", 2, "&block=2").await;
     fixture.set_problems([]);
     fixture.backfill_block(&blocks[0]).await;
     fixture.include_transactions(&[]);
     let after_stall = fixture.get_page("/v1", 2, "&block=3").await;
     fixture.set_problems([Problem::BackfillStalled(2)]);
     assert_eq!(fixture.get_page("/v1", 2, "&block=3").await, after_stall);
-    assert_eq!(fixture.get_page("/v1", 2, "&block=2").await, during_stall);
+    let actual = fixture.get_page("/by-reference/v1", 2, "&block=2").await;
+    assert_eq!(actual, during_stall);
 }
 
 /// The migration gives the outputs of a history gap the position of the genesis outputs.
@@ -331,60 +390,60 @@ async fn the_provisional_order_of_a_store_of_format_2_starts_at_the_genesis() {
                 .unwrap();
         }
     }
+    let order_path = directory.path().join("store/provisional-order");
     let fixture = Fixture::start_in_directory(network, ApiConfig::default(), directory).await;
-    let order = surge_storage::OutputOrder::default().select_order(
-        &fixture.database,
-        fixture.view.tip(),
-        0,
-        false,
-    );
-    assert_eq!(order.unwrap().unordered_heights, 0..68);
+    let get_heights = || {
+        let order = surge_storage::OutputOrder::default();
+        order.get_unordered_heights(&fixture.database, fixture.view.tip())
+    };
+    assert_eq!(get_heights().unwrap(), 0..68);
+    std::fs::write(order_path, [0xff; 64]).unwrap();
+    assert_eq!(get_heights().unwrap(), 0..68);
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[should_panic(expected = "pages in two orders omit outputs")]
-    async fn blockfrost_pages_that_start_during_a_backfill_form_one_list_across_a_restart() {
-        let mut fixture = Fixture::start().await;
-        let blocks = fixture.skip_payments();
-        let first = fixture.get_page("/api/v0", 1, "").await;
-        for block in &blocks {
-            fixture.backfill_block(block).await;
-        }
-        let second = fixture.restart().await.get_page("/api/v0", 2, "").await;
+#[tokio::test]
+async fn blockfrost_pages_that_start_during_a_backfill_form_one_list_across_a_restart() {
+    let mut fixture = Fixture::start().await;
+    let blocks = fixture.skip_payments();
+    let early_first = fixture.try_get_page("/api/v0", 1, "").await;
+    for block in &blocks {
+        fixture.backfill_block(block).await;
+    }
+    let late_first = fixture.get_page("/api/v0", 1, "").await;
+    let second = fixture.restart().await.get_page("/api/v0", 2, "").await;
+    for first in early_first.into_iter().chain([late_first]) {
         let omitted_count = count_omitted([&first, &second], &blocks);
         assert_eq!(omitted_count, 0, "pages in two orders omit outputs");
     }
+}
 
-    #[tokio::test]
-    #[should_panic(expected = "pages in two orders omit outputs")]
-    async fn blockfrost_pages_of_two_nodes_form_one_list_for_a_client_that_listed_during_a_backfill()
-     {
-        let mut fixture = Fixture::start().await;
-        let blocks = fixture.skip_payments();
-        fixture.get_page("/api/v0", 1, "").await;
-        for block in &blocks {
-            fixture.backfill_block(block).await;
-        }
-        let other = Fixture::start_with_blocks(&blocks).await;
-        let first = fixture.get_page("/api/v0", 1, "").await;
-        let second = other.get_page("/api/v0", 2, "").await;
-        let omitted_count = count_omitted([&first, &second], &blocks);
-        assert_eq!(omitted_count, 0, "pages in two orders omit outputs");
+#[tokio::test]
+async fn blockfrost_pages_of_two_nodes_form_one_list_for_a_client_that_listed_during_a_backfill() {
+    let mut fixture = Fixture::start().await;
+    let blocks = fixture.skip_payments();
+    fixture.try_get_page("/api/v0", 1, "").await;
+    for block in &blocks {
+        fixture.backfill_block(block).await;
     }
+    let other = Fixture::start_with_blocks(&blocks).await;
+    let first = fixture.get_page("/api/v0", 1, "").await;
+    let second = other.get_page("/api/v0", 2, "").await;
+    let omitted_count = count_omitted([&first, &second], &blocks);
+    assert_eq!(omitted_count, 0, "pages in two orders omit outputs");
+}
 
-    #[tokio::test]
-    #[should_panic(expected = "pages in two orders omit outputs")]
-    async fn pages_of_a_node_whose_backfill_has_stalled_form_one_list_with_the_chain_order() {
-        let mut stalled = Fixture::start().await;
-        let blocks = stalled.skip_payments();
-        stalled.set_problems([Problem::BackfillStalled(1)]);
-        let complete = Fixture::start_with_blocks(&blocks).await;
-        let query = format!("&block={}", blocks[1].hash);
-        let first = stalled.get_page("/v1", 1, &query).await;
-        let second = complete.get_page("/v1", 2, &query).await;
+#[tokio::test]
+async fn pages_of_a_node_whose_backfill_has_stalled_form_one_list_with_the_chain_order() {
+    let mut stalled = Fixture::start().await;
+    let blocks = stalled.skip_payments();
+    stalled.set_problems([Problem::BackfillStalled(1)]);
+    let complete = Fixture::start_with_blocks(&blocks).await;
+    let query = format!("&block={}", blocks[1].hash);
+    let early_first = stalled.try_get_page("/v1", 1, &query).await;
+    stalled.backfill_block(&blocks[0]).await;
+    let late_first = stalled.get_page("/v1", 1, &query).await;
+    let second = complete.get_page("/v1", 2, &query).await;
+    for first in early_first.into_iter().chain([late_first]) {
         let omitted_count = count_omitted([&first, &second], &blocks);
         assert_eq!(omitted_count, 0, "pages in two orders omit outputs");
     }

@@ -24,7 +24,7 @@ pub use self::change::apply_updates;
 pub use self::delta::store_delta;
 pub use self::files::{Manifest, OutputFiles, Progress, Version};
 pub use self::keys::get_position;
-pub use self::order::{ListingOrder, OutputOrder};
+pub use self::order::OutputOrder;
 use self::tasks::SharedState;
 use crate::error::Result;
 use crate::reader::Reader;

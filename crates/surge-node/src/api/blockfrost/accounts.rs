@@ -75,13 +75,12 @@ pub async fn describe_account(
 #[utoipa::path(get, path = "/api/v0/accounts/{address}/utxos", tag = "blockfrost", params(AddressPath, Paging), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_account_outputs(
     state: SharedState,
-    client: Extension<Client>,
     options: Extension<BaseUrlOptions>,
     path: Path<AddressPath>,
     paging: Query<Paging>,
 ) -> ApiResult<Response> {
     parse_account(&state, &path.address)?;
-    list_address_outputs(state, client, options, path, paging).await
+    list_address_outputs(state, options, path, paging).await
 }
 
 /// Lists the native assets in the account's outputs.

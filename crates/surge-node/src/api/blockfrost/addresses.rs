@@ -57,14 +57,12 @@ pub async fn describe_address(
 #[utoipa::path(get, path = "/api/v0/addresses/{address}/utxos", tag = "blockfrost", params(AddressPath, Paging), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_address_outputs(
     state: SharedState,
-    client: Extension<Client>,
     options: Extension<BaseUrlOptions>,
     Path(path): Path<AddressPath>,
     paging: Query<Paging>,
 ) -> ApiResult<Response> {
     list_asset_outputs(
         state,
-        client,
         options,
         Path((path.address, "lovelace".into())),
         paging,
@@ -90,7 +88,6 @@ struct UnspentDescription {
 )]
 pub async fn list_asset_outputs(
     State(state): SharedState,
-    Extension(client): Extension<Client>,
     Extension(options): Extension<BaseUrlOptions>,
     Path((address, unit)): Path<(String, String)>,
     Query(paging): Query<Paging>,
@@ -105,8 +102,14 @@ pub async fn list_asset_outputs(
         false => OutputSource::Block(BlockSelector::Latest),
     };
     let describe = move |chain: &Chain| {
-        let Some((_, outputs)) =
-            list_outputs(chain, Some(client.id), source, &key, asset.as_ref(), paging)?
+        let Some((_, outputs)) = list_outputs(
+            chain,
+            options.listing_order,
+            source,
+            &key,
+            asset.as_ref(),
+            paging,
+        )?
         else {
             return Ok(None);
         };

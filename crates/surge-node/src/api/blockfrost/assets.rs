@@ -18,6 +18,7 @@ use super::format::encode_bech32;
 use super::json::{convert_token_metadata, decode_datum};
 use super::{MintMetadata, Paging};
 use crate::api::access::Client;
+use crate::api::base_url::BaseUrlOptions;
 use crate::api::chain::Chain;
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::history::{Match, Term};
@@ -256,6 +257,7 @@ pub async fn list_asset_transactions(
 pub async fn list_asset_addresses(
     State(state): SharedState,
     Extension(client): Extension<Client>,
+    Extension(options): Extension<BaseUrlOptions>,
     Path(path): Path<AssetPath>,
     Query(paging): Query<Paging>,
 ) -> ApiResult<Response> {
@@ -265,10 +267,9 @@ pub async fn list_asset_addresses(
             chain.get_verified_tip()?,
             OutputKey::Asset(path.asset.clone()),
         );
-        let listing = chain.begin_listing(tip, &key, Some(client.id), paging)?;
-        let heights = listing.order.unordered_heights.clone();
+        let listing = chain.begin_listing(tip, &key, options.listing_order)?;
         let get_output = tip.ledger.create_output_lookup();
-        for reference in tip.ledger.iter_provisional_references(&key, heights, false) {
+        for reference in listing.iter_references(false) {
             if let Some(output) = get_output(&reference) {
                 let (_, quantity) = holdings.entry(output.address()).or_insert((reference, 0));
                 *quantity += u128::from(output.value().get_quantity(&path.asset));

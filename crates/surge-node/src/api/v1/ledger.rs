@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use serde::Deserialize;
 use surge_consensus::{Committee, Parameters};
 use surge_ledger::{PoolId, RewardAddress};
 use utoipa::IntoParams;
 
+use crate::api::base_url::BaseUrlOptions;
 use crate::api::chain::{BlockSelector, Chain};
 use crate::api::chunked_text::{ChunkedText, LazyArray};
 use crate::api::error::{ApiError, ApiResult};
@@ -64,10 +65,11 @@ pub struct OutputQuery {
 }
 
 /// Lists the unspent outputs of an address in chain order. The header `Surge-Block` names the block
-/// that the page reflects.
+/// that the page reflects. Under the prefix `/by-reference`, the list is sorted by reference instead.
 #[utoipa::path(get, path = "/v1/addresses/{address}/utxos", params(AddressPath, Paging, OutputQuery), responses((status = 200, body = Vec<UnspentOutput>)))]
 pub async fn list_unspent_outputs(
     State(state): SharedState,
+    Extension(options): Extension<BaseUrlOptions>,
     Path(path): Path<AddressPath>,
     Query(paging): Query<Paging>,
     Query(query): Query<OutputQuery>,
@@ -83,9 +85,9 @@ pub async fn list_unspent_outputs(
             ));
         }
     };
-    let quota = state.get_request_quota();
+    let (quota, order) = (state.get_request_quota(), options.listing_order);
     let create_page = move |chain: &Chain| {
-        let Some((hash, outputs)) = list_outputs(chain, None, source, &key, None, paging)? else {
+        let Some((hash, outputs)) = list_outputs(chain, order, source, &key, None, paging)? else {
             return Ok(None);
         };
         let mut text = ChunkedText::default();
