@@ -18,7 +18,7 @@ use surge_consensus::BlockHash;
 use surge_ledger::{Address, TransactionId};
 use surge_node::api::types::{
     Block, ChainEvent, HexBytes, NodeStatus, PendingEvent, StatusBatchRequest, SubmitBatchRequest,
-    SubmitOutcome, TransactionReport,
+    SubmitOutcome, TransactionReport, UNKNOWN_ORDER_HEADER,
 };
 
 use crate::{
@@ -34,6 +34,12 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Debug, thiserror::Error)]
 #[error("the outcome is unknown, and the transaction can still land; do not send a substitute")]
 pub struct UnknownOutcome;
+
+/// Marks the error of a page of outputs that the node can serve only by reference. It is not
+/// retried, because it lasts as long as the node's backfill.
+#[derive(Debug, thiserror::Error)]
+#[error("the node does not know the chain order of the outputs")]
+pub struct UnknownOrder;
 
 /// The HTTP API of one node. Clones share a connection pool.
 #[derive(Clone, Debug)]
@@ -323,12 +329,18 @@ fn create_http_client(urls: &[String], headers: HeaderMap) -> reqwest::Result<re
 
 fn is_transient(result: &reqwest::Result<Response>) -> bool {
     match result {
-        Ok(response) => response.headers().contains_key(RETRY_AFTER),
+        Ok(response) => {
+            let headers = response.headers();
+            headers.contains_key(RETRY_AFTER) && !headers.contains_key(UNKNOWN_ORDER_HEADER)
+        }
         Err(error) => error.is_timeout(),
     }
 }
 
 async fn check_status(response: Response) -> Result<Response> {
+    if response.headers().contains_key(UNKNOWN_ORDER_HEADER) {
+        bail!(UnknownOrder);
+    }
     if !response.status().is_success() {
         let (url, status) = (response.url().clone(), response.status());
         let body = response.text().await?;

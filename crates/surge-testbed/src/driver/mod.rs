@@ -31,7 +31,7 @@ use crate::{
     record::{Answer, CounterSample, NodeEvent, ReportedStatus, RunTime},
     workload::LoadItem,
 };
-pub use api::{NodeApi, UnknownOutcome};
+pub use api::{NodeApi, UnknownOrder, UnknownOutcome};
 pub use clock::{RunClock, get_unix_time_s};
 pub use cpu::CpuMonitor;
 use generator::Feedback;
