@@ -310,6 +310,7 @@ impl Finality {
                 .and_then(|reset| reset.lost_certificate.clone()),
             has_vote_limit: (self.reset.as_ref())
                 .and_then(|reset| reset.lost_certificate.is_none().then_some(true)),
+            vote_end_round: self.reset.as_ref().map(|reset| reset.vote_end_round),
         }));
         self.unwritten
             .push_back((effects.write_urgently(records), proofs));
@@ -364,6 +365,9 @@ impl Finality {
             if let Some(reset) = &mut self.reset {
                 let (justified, round) =
                     (proofs.state.justified, self.config.get_round(effects.now));
+                if keys.is_some() {
+                    reset.record_signing_round(round);
+                }
                 reset.count_old_votes(effects, view, justified, votes);
                 self.rounds.is_reset_vote_due = reset.is_vote_due(justified, round);
                 self.rounds.is_ordinary_vote_unsafe = reset.is_ordinary_vote_unsafe(justified);

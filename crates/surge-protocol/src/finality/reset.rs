@@ -27,6 +27,8 @@ pub(super) struct Reset {
     pub deferred_certificates: Vec<CheckpointCertificate>,
     /// The earlier of `round` and the round in which the process started.
     consent_round: Round,
+    /// See [`SigningRecord::vote_end_round`].
+    pub vote_end_round: Round,
     /// Present while a pool has no `lost_certificate`.
     pub unknown_votes: Option<UnknownVotes>,
     /// Whether the node has confirmed no block that was forged after `round`.
@@ -55,6 +57,7 @@ impl Reset {
             round,
             unknown_votes: (is_pool && record.has_unknown_votes()).then(UnknownVotes::default),
             consent_round: round.min(start_round),
+            vote_end_round: record.vote_end_round.unwrap_or(round),
             lost_certificate: record.find_source_bound().cloned().map(Box::new),
             deferred_certificates,
             is_pending: true,
@@ -65,9 +68,18 @@ impl Reset {
         })
     }
 
+    /// Lowers `vote_end_round` to the round before `round`, in which the pool may sign.
+    ///
+    /// The clock of the start is not used for that, because no peer has checked it yet.
+    pub fn record_signing_round(&mut self, round: Round) {
+        let lost_round = (self.lost_certificate.as_ref()).map_or(0, |lost| lost.link.target.round);
+        let previous_round = round.saturating_sub(1).max(self.consent_round);
+        self.vote_end_round = self.vote_end_round.min(previous_round.max(lost_round));
+    }
+
     /// Returns whether the node opens the reset link in `round`, in place of the ordinary one.
     ///
-    /// A reset vote consents to any reset, so a certificate after `self.round` ends these votes even if
+    /// A reset vote consents to any reset, so a certificate after `vote_end_round` ends these votes even if
     /// ordinary ones are still unsafe. While rounds fail, a node that lacks nothing alternates, because
     /// a quorum for either link may need its vote.
     pub fn is_vote_due(&self, justified: Checkpoint, round: Round) -> bool {
@@ -75,7 +87,7 @@ impl Reset {
             Some(lost) => justified.round < lost.link.target.round,
             None => justified.round <= self.consent_round,
         };
-        justified.round <= self.round
+        justified.round <= self.vote_end_round
             && (lacks_history || round > justified.round + 1 && round.is_multiple_of(2))
     }
 

@@ -32,6 +32,10 @@ pub struct SigningRecord {
     /// a certificate after `reset_round` marks the reset as completed.
     #[n(4)]
     pub has_vote_limit: Option<bool>,
+    /// A certificate after this round ends the pool's reset votes. It is before `reset_round` if the
+    /// clock was ahead during the reset, and defaults to that.
+    #[n(5)]
+    pub vote_end_round: Option<Round>,
 }
 
 impl SigningRecord {
@@ -47,6 +51,7 @@ impl SigningRecord {
         *self = Self {
             reset_round: loss_round.map_or(self.reset_round, |round| newest_round.max(Some(round))),
             lost_certificate: newest.cloned().map(Box::new),
+            vote_end_round: self.vote_end_round.filter(|_| loss_round.is_none()),
             ..Self::default()
         };
     }

@@ -471,35 +471,41 @@ fn follow_returning_pools(last_epoch: u64) -> bool {
     harness.view.confirmed.height > 0
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Returns whether a pool casts reset votes in failing rounds after the chain has resumed.
-    fn has_later_reset_vote(clock_lead_round_count: u64) -> bool {
-        let (mut harness, blocks) = create_confirmed_chain();
-        let round = run_until_next_round(&mut harness);
-        harness
-            .signing_record
-            .reset_history(Some(round + clock_lead_round_count));
-        harness.restart_node(true, ChainPoint::from(&*blocks[4]));
-        harness.run_rounds(3);
-        for _ in 0..3 {
-            assert!(certify_last_vote(&mut harness).is_finalizing());
-        }
-        harness.voted_links.clear();
-        harness.run_rounds(4);
-        harness.voted_links.iter().any(CheckpointLink::is_reset)
+/// Returns whether a pool casts reset votes in failing rounds after the chain has resumed, before or
+/// after a restart.
+fn has_later_reset_vote(clock_lead_round_count: u64, has_record: bool) -> bool {
+    let (mut harness, blocks) = create_confirmed_chain();
+    let round = run_until_next_round(&mut harness);
+    harness.signing_record.certificates.retain(|_| has_record);
+    harness
+        .signing_record
+        .reset_history(Some(round + clock_lead_round_count));
+    harness.restart_node(true, ChainPoint::from(&*blocks[4]));
+    harness.run_rounds(3);
+    for _ in 0..3 {
+        assert!(certify_last_vote(&mut harness).is_finalizing());
     }
+    harness.voted_links.clear();
+    harness.run_rounds(4);
+    harness.restart_node(true, ChainPoint::from(&*blocks[4]));
+    harness.run_rounds(4);
+    assert!(harness.readiness.may_sign());
+    harness.voted_links.iter().any(CheckpointLink::is_reset)
+}
 
-    #[test]
-    #[should_panic(expected = "the pool consents to a later reset")]
-    fn completed_reset_with_a_clock_that_was_ahead_gives_no_consent_to_a_later_reset() {
-        assert!(!has_later_reset_vote(0));
+#[test]
+fn completed_reset_with_a_clock_that_was_ahead_gives_no_consent_to_a_later_reset() {
+    for has_record in [true, false] {
+        assert!(!has_later_reset_vote(0, has_record));
         assert!(
-            !has_later_reset_vote(1_000),
+            !has_later_reset_vote(1_000, has_record),
             "the pool consents to a later reset"
         );
     }
+}
+
+mod known_issues {
+    use super::*;
 
     #[test]
     #[should_panic(expected = "the node waits for an EB of the lost history")]
