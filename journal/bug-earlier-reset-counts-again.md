@@ -1,12 +1,31 @@
-# An earlier reset counts toward a later one
+# An earlier reset counted toward a later one
 
-**Open.** A tester of the reset's fixes, a model, found it on node processes. There was no time for a fix.
+**Found by** a tester of the reset's fixes, a model, on node processes. Fixed for a pool that has followed the resumed chain or was stopped for 15 minutes, and otherwise open.
 
 **Symptom.** Pools with 60%, 20% and 20% were reset, and the chain resumed. Later, only the first was reset. With the third, it undid a confirmed payment.
 
-**Cause.** A reset vote names no particular reset, and a pool casts such votes in failing rounds until it has a certificate after the round of its command.
-The third pool's clock had been an hour ahead during the first command. A pool that was not started since that command does the same.
+**Cause.** A reset vote names no particular reset, and a pool cast such votes in failing rounds until it had a certificate after the round of its command.
+The third pool's clock had been an hour ahead during the first command. A pool that was not started since that command did the same, after any time.
 
-**Untried fix.** Record the completion once a certificate has the pool's own reset vote, and let the consent of a pool that was not started expire.
+**Fix.** The signing record has two more optional fields.
 
-**Test.** `completed_reset_with_a_clock_that_was_ahead_gives_no_consent_to_a_later_reset` is expected to fail.
+| Field | Rule |
+|---|---|
+| `vote_end_round` | A certificate of a round in which the pool could already sign ends its reset votes too. The round of its start would not do: one boot with a late clock would end them for good |
+| `renewal_round` | A reset expires once the pool has not run for 15 minutes. A running pool renews it, so operators may take days to reach 75% |
+
+**Cost.** A pool that is started over 15 minutes after the command, or whose clock was that far behind during it, reports `reset_expired` and needs the command again.
+
+**What stays open.** A pool that is cut off from the resumed chain, or returns within 15 minutes, still counts toward a second reset. The tester's script has that timing in its variant `--offline`, which still fails.
+Such a pool has the same files and inputs as one whose first reset is merely slow. If the pools of the second reset have lost their records, so do they, and no rule tells the two runs apart.
+If they have their records, their votes could differ:
+
+| Design | Why it was not built |
+|---|---|
+| The link names the newest round that it gives up | Pools lose different certificates, so they must agree on that round, and relays must learn it. Taking it from a peer's message lets a peer without stake block every reset |
+| Each pool publishes the signed round of its command, and votes once 75% covers its lost certificate | Sound, but it needs a new signed message with its own diffusion and bounds, for which there was no time and no review |
+| A reset expires at a fixed time, and a second one waits for that | All operators would have to act within that time, and a repeated reset would halt the chain for as long |
+| An expiry below the time that a confirmation takes | That is under a minute, less than the start of a node can take |
+
+**Tests.** In `tests/node/history_reset.rs`: `completed_reset_with_a_clock_that_was_ahead_gives_no_consent_to_a_later_reset` and `reset_expires_while_the_pool_is_stopped_until_the_command_is_repeated`
+failed before. `reset_of_a_pool_that_missed_the_resumption_does_not_count_toward_the_next_reset` is an expected failure.

@@ -68,6 +68,10 @@ pub enum Problem {
         "confirmation has paused for a cool-down, because a checkpoint certificate arrived only after a deep fork; transactions still land, and confirmation resumes by itself after security_parameter blocks"
     )]
     CoolDown,
+    #[error(
+        "the pool did not run for 15 minutes after `surge reset-signing-record`, so it casts no reset vote; if the other pools have not resumed, stop it and run that command again"
+    )]
+    ResetExpired,
     #[error("valid transactions have been pending for over a minute, because {0}")]
     LandingStalled(StallCause),
     #[error(

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use surge_consensus::{
     BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee, Header,
-    Height, PoolKeys, Timestamp,
+    Height, PoolKeys, Timestamp, VoteSubject,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{PoolId, Slot};
@@ -228,6 +228,13 @@ impl Finality {
         (self.rounds.cool_down_round > nomination_round).then_some(Problem::CoolDown)
     }
 
+    /// Reports a pool that casts no checkpoint vote, because its reset expired before a quorum completed it.
+    pub fn find_expired_reset(&self, now: Timestamp) -> Option<Problem> {
+        (self.reset.as_ref()?)
+            .is_vote_prevented_by_expiry(self.justified(), self.config.get_round(now))
+            .then_some(Problem::ResetExpired)
+    }
+
     /// Stores a verified `certificate`. It takes effect once it is durable.
     pub fn handle_certificate(
         &mut self,
@@ -301,8 +308,14 @@ impl Finality {
     }
 
     fn write_proofs(&mut self, effects: &mut Effects, proofs: Proofs, records: Vec<Record>) {
+        effects.emit(Output::WriteSigningRecord(self.create_record(&proofs)));
+        self.unwritten
+            .push_back((effects.write_urgently(records), proofs));
+    }
+
+    fn create_record(&self, proofs: &Proofs) -> SigningRecord {
         let recorded = proofs.clone().with_certificates(&self.recorded);
-        effects.emit(Output::WriteSigningRecord(SigningRecord {
+        SigningRecord {
             certificates: recorded.list_certificates(),
             cool_down_end_round: self.rounds.cool_down_end_round,
             reset_round: self.reset.as_ref().map(|reset| reset.round),
@@ -311,9 +324,26 @@ impl Finality {
             has_vote_limit: (self.reset.as_ref())
                 .and_then(|reset| reset.lost_certificate.is_none().then_some(true)),
             vote_end_round: self.reset.as_ref().map(|reset| reset.vote_end_round),
-        }));
-        self.unwritten
-            .push_back((effects.write_urgently(records), proofs));
+            renewal_round: self.reset.as_ref().and_then(|reset| reset.renewal_round),
+        }
+    }
+
+    /// Updates the signing record, which the write of the vote then makes durable.
+    fn cast_reset_vote(
+        &mut self,
+        effects: &mut Effects,
+        votes: &mut VotePool,
+        link: CheckpointLink,
+        keys: &PoolKeys,
+    ) {
+        if (self.reset.as_ref()).is_none_or(|reset| reset.is_expired(link.target.round)) {
+            return;
+        }
+        let record = self.create_record(self.newest_proofs());
+        effects.emit(Output::WriteSigningRecord(record));
+        if votes.cast_vote(effects, VoteSubject::Checkpoint(link), keys) {
+            self.rounds.last_reset_vote = Some(link);
+        }
     }
 
     /// Adopts and relays the certificates that have become durable.
@@ -351,6 +381,9 @@ impl Finality {
         votes: &mut VotePool,
         keys: Option<&PoolKeys>,
     ) {
+        if let Some(reset) = &mut self.reset {
+            reset.renew_consent(self.config.get_round(effects.now));
+        }
         self.rewrite_stale_record(effects, view);
         self.resolve_unknown_votes(effects, view);
         // A vote is sent only after all earlier writes, so it may share the sync of its source's
@@ -372,8 +405,11 @@ impl Finality {
                 self.rounds.is_reset_vote_due = reset.is_vote_due(justified, round);
                 self.rounds.is_ordinary_vote_unsafe = reset.is_ordinary_vote_unsafe(justified);
             }
-            self.rounds
-                .handle_tick(effects, proofs, view, unexecuted_slots, votes, keys);
+            let reset_link =
+                (self.rounds).handle_tick(effects, proofs, view, unexecuted_slots, votes, keys);
+            if let Some((link, keys)) = reset_link.zip(keys) {
+                self.cast_reset_vote(effects, votes, link, keys);
+            }
         }
         if self.unwritten.is_empty() {
             let (mut recorded, max_index) = (self.recorded.iter(), get_max_snapshot_index(view));

@@ -4,7 +4,7 @@
 //! another. Other pools may have justified that nominee with this pool's vote, and would then never
 //! return. So it first waits until over 25% of stake votes on the old history, which rules that out.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use surge_consensus::{
     BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, FinalityState,
@@ -15,6 +15,10 @@ use super::{
     SigningRecord, get_committee, history_filter::is_in_view, unknown_votes::UnknownVotes,
 };
 use crate::{ChainView, Effects, chain::Chain, votes::VotePool};
+
+/// A pool that has not run for this long casts no more reset votes. The chain may have resumed in the
+/// meantime, and its vote would then count toward a later reset.
+const MAX_DOWNTIME: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Debug)]
 pub(super) struct Reset {
@@ -29,6 +33,8 @@ pub(super) struct Reset {
     consent_round: Round,
     /// See [`SigningRecord::vote_end_round`].
     pub vote_end_round: Round,
+    /// See [`SigningRecord::renewal_round`]. `None` for a relay, which casts no vote.
+    pub renewal_round: Option<Round>,
     /// Present while a pool has no `lost_certificate`.
     pub unknown_votes: Option<UnknownVotes>,
     /// Whether the node has confirmed no block that was forged after `round`.
@@ -58,6 +64,7 @@ impl Reset {
             unknown_votes: (is_pool && record.has_unknown_votes()).then(UnknownVotes::default),
             consent_round: round.min(start_round),
             vote_end_round: record.vote_end_round.unwrap_or(round),
+            renewal_round: is_pool.then(|| record.renewal_round.unwrap_or(round)),
             lost_certificate: record.find_source_bound().cloned().map(Box::new),
             deferred_certificates,
             is_pending: true,
@@ -66,6 +73,28 @@ impl Reset {
             open_targets: Default::default(),
             supported_target: None,
         })
+    }
+
+    /// Records that the node runs in `round`, unless the reset has expired.
+    pub fn renew_consent(&mut self, round: Round) {
+        if !self.is_expired(round) {
+            self.renewal_round = self.renewal_round.map(|renewal| renewal.max(round));
+        }
+    }
+
+    /// Returns whether the pool signs no reset link in `round`. It still opens those that are due.
+    pub fn is_expired(&self, round: Round) -> bool {
+        self.renewal_round.is_some_and(|renewal| {
+            self.config.get_round_start(round)
+                > self.config.get_round_start(renewal.saturating_add(1)) + MAX_DOWNTIME
+        })
+    }
+
+    /// Returns whether the pool can cast neither kind of vote in `round`, because the reset has expired.
+    pub fn is_vote_prevented_by_expiry(&self, justified: Checkpoint, round: Round) -> bool {
+        self.is_expired(round)
+            && justified.round <= self.vote_end_round
+            && self.is_ordinary_vote_unsafe(justified)
     }
 
     /// Lowers `vote_end_round` to the round before `round`, in which the pool may sign.

@@ -79,6 +79,8 @@ impl Rounds {
 
     /// Opens the link from the justified checkpoint to the current round. A node that does not vote
     /// for the link opens it too, in order to count and relay the votes of others.
+    ///
+    /// Returns the reset link for which the caller must cast the pool's vote, if there is one.
     pub fn handle_tick(
         &mut self,
         effects: &mut Effects,
@@ -87,8 +89,8 @@ impl Rounds {
         unexecuted_slots: &[Slot],
         votes: &mut VotePool,
         keys: Option<&PoolKeys>,
-    ) {
-        let state = &proofs.state;
+    ) -> Option<CheckpointLink> {
+        let (state, mut reset_link) = (&proofs.state, None);
         if keys.is_some() {
             self.departures.finish_replay();
         }
@@ -165,8 +167,10 @@ impl Rounds {
                 && self.voter.try_record_vote(&link)
             {
                 tracing::debug!(link.source.round, link.target.round, link.target.height, ?link.nominee, "voting for a checkpoint");
-                if votes.cast_vote(effects, subject, keys) && link.is_reset() {
-                    self.last_reset_vote = Some(link);
+                if link.is_reset() {
+                    reset_link = Some(link);
+                } else {
+                    votes.cast_vote(effects, subject, keys);
                 }
             }
         }
@@ -177,6 +181,7 @@ impl Rounds {
         if let Some(target) = targets.find(|target| target.round == round) {
             (self.heartbeats).open_subject(effects, view, target, votes, keys);
         }
+        reset_link
     }
 
     /// Starts a cool-down if the pool voted for the newest nomination, `certificate`, and left its

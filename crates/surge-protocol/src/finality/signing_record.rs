@@ -36,6 +36,9 @@ pub struct SigningRecord {
     /// clock was ahead during the reset, and defaults to that.
     #[n(5)]
     pub vote_end_round: Option<Round>,
+    /// The newest round in which the pool ran while its reset had not expired. Defaults to `reset_round`.
+    #[n(6)]
+    pub renewal_round: Option<Round>,
 }
 
 impl SigningRecord {
@@ -52,6 +55,7 @@ impl SigningRecord {
             reset_round: loss_round.map_or(self.reset_round, |round| newest_round.max(Some(round))),
             lost_certificate: newest.cloned().map(Box::new),
             vote_end_round: self.vote_end_round.filter(|_| loss_round.is_none()),
+            renewal_round: self.renewal_round.filter(|_| loss_round.is_none()),
             ..Self::default()
         };
     }

@@ -163,6 +163,7 @@ impl Node {
                 .or_else(|| self.finality.find_problem(self.chain.view())),
             self.sync.get_problem(),
             self.finality.find_cool_down(),
+            self.finality.find_expired_reset(effects.now),
             self.own_blocks.find_problem(effects.now),
             self.own_blocks
                 .find_future_signature(&self.config, effects.now),

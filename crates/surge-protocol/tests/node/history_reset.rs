@@ -1,10 +1,10 @@
 //! A node whose operator has accepted the loss of the recorded history.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::BlockContent, *};
 use surge_protocol::{
-    ChainPoint, RecoveredState,
+    ChainPoint, Problem, RecoveredState,
     finality::{Finality, SigningRecord},
 };
 
@@ -504,8 +504,109 @@ fn completed_reset_with_a_clock_that_was_ahead_gives_no_consent_to_a_later_reset
     }
 }
 
+/// Restarts the node on its empty disk after `downtime_s`. Returns whether it casts a reset vote.
+fn has_reset_vote_after_downtime(harness: &mut Harness, downtime_s: u64) -> bool {
+    harness.now += Duration::from_secs(downtime_s);
+    harness.voted_links.clear();
+    harness.restart_node(true, (&*harness.network.genesis_block).into());
+    harness.run_rounds(4);
+    assert!(harness.readiness.may_sign());
+    assert!(harness.voted_links.iter().all(CheckpointLink::is_reset));
+    !harness.voted_links.is_empty()
+}
+
+/// Returns a pool that has lost its disk, was reset, and has not been started since.
+fn reset_stopped_pool(has_record: bool) -> Harness {
+    let (mut harness, _) = create_confirmed_chain();
+    harness.disk = Default::default();
+    harness.signing_record.certificates.retain(|_| has_record);
+    let round = harness.network.config.get_round(harness.now);
+    harness.signing_record.reset_history(Some(round));
+    harness
+}
+
+#[test]
+fn reset_expires_while_the_pool_is_stopped_until_the_command_is_repeated() {
+    for has_record in [true, false] {
+        let mut harness = reset_stopped_pool(has_record);
+        for downtime_s in [16 * 60, 0] {
+            assert!(
+                !has_reset_vote_after_downtime(&mut harness, downtime_s),
+                "the pool consents to a later reset"
+            );
+            assert!(
+                harness
+                    .readiness
+                    .problems()
+                    .contains(&Problem::ResetExpired)
+            );
+        }
+        let round = harness.network.config.get_round(harness.now);
+        harness.signing_record.reset_history(Some(round));
+        assert!(has_reset_vote_after_downtime(&mut harness, 0));
+        assert!(
+            !harness
+                .readiness
+                .problems()
+                .contains(&Problem::ResetExpired)
+        );
+    }
+}
+
+#[test]
+fn reset_does_not_expire_while_the_pool_runs() {
+    let mut harness = reset_stopped_pool(true);
+    assert!(has_reset_vote_after_downtime(&mut harness, 14 * 60));
+    harness.run_for_ms(20 * 60_000);
+    assert!(has_reset_vote_after_downtime(&mut harness, 14 * 60));
+    assert!(!has_reset_vote_after_downtime(&mut harness, 16 * 60));
+}
+
+#[test]
+fn pool_with_an_expired_reset_votes_on_the_resumed_chain() {
+    let mut harness = reset_stopped_pool(true);
+    assert!(!has_reset_vote_after_downtime(&mut harness, 16 * 60));
+    let fork = harness.create_fork(&harness.get_tip(), 3);
+    harness.announce_tip(&fork[2]);
+    harness.finalize_block(&fork[0]);
+    harness.run_rounds(2);
+    assert_eq!(
+        harness.voted_links.last().unwrap().source.block,
+        fork[0].hash
+    );
+    assert!(
+        !harness
+            .readiness
+            .problems()
+            .contains(&Problem::ResetExpired)
+    );
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "the votes of two resets combine")]
+    fn reset_of_a_pool_that_missed_the_resumption_does_not_count_toward_the_next_reset() {
+        let [mut absent, mut resumed] = [true; 2].map(reset_stopped_pool);
+        assert!(has_reset_vote_after_downtime(&mut resumed, 0));
+        certify_last_vote(&mut resumed);
+        let fork = resumed.create_fork(&resumed.get_tip(), 3);
+        resumed.announce_tip(&fork[2]);
+        resumed.finalize_block(&fork[0]);
+        assert_eq!(resumed.view.confirmed.hash, fork[0].hash);
+
+        let round = run_until_next_round(&mut resumed);
+        resumed.disk = Default::default();
+        resumed.signing_record.reset_history(Some(round));
+        absent.now = resumed.now;
+        assert!(has_reset_vote_after_downtime(&mut resumed, 0));
+        has_reset_vote_after_downtime(&mut absent, 0);
+        assert!(
+            (absent.voted_links.iter()).all(|link| !resumed.voted_links.contains(link)),
+            "the votes of two resets combine"
+        );
+    }
 
     #[test]
     #[should_panic(expected = "the node waits for an EB of the lost history")]
