@@ -12,11 +12,11 @@ stores the certificate in its record.
 
 | Certificate | Why it is safe |
 |---|---|
-| On the reset link that this process voted for last | 75% of stake has given up the history |
+| On a reset link that the pool has voted for since the reset | 75% of stake has given up the history |
 | On a descendant of a block that this process forged | The block's VRF proof has a random nonce, so a quorum signed after the reset. It shares an honest pool with each earlier quorum, and that pool's rounds and sources never decrease |
 
 The second serves a pool that is reset after the others have resumed. A deterministic block would not do: with a late clock, the pool forges the same empty block as before. Verifiers cannot
-tell how a nonce was chosen, so no release needs a change. A pool that crashes before the reset certificate arrives forgets its vote.
+tell how a nonce was chosen, so no release needs a change.
 
 **Review.** A tester, a model, found four regressions of the first attempt, 9a290f1, on node processes.
 
@@ -29,11 +29,13 @@ tell how a nonce was chosen, so no release needs a change. A pool that crashes b
 
 **Rejected.** Joining a link at over 25% of other votes needs no unanimity. But then 60% that is reset, 20% that is stale and 6% that is faulty undo a block.
 
-**Cost.** A pool that is reset late adds nothing to the quorum until one of its blocks is justified. If the quorum needs it before that confirmation waits. The same follows a crash before the reset certificate, or a late clock.
+**Cost.** A pool that is reset late adds nothing to the quorum until one of its blocks is justified. If the quorum needs it before that confirmation waits. The same follows a late clock, or an outage in which the others certify further rounds.
 `pool_that_is_reset_without_a_record_votes_again_while_another_pool_is_offline` is an expected failure. A pool whose clock shows the very round of an earlier reset signs that
 reset link again, and a peer can replay its certificate. That is the [repeated past](bug-lost-record-and-clock-step.md).
 
 **Tests.** `tests/node/reset_without_record.rs`. `completed_reset_gives_no_consent_to_a_later_reset` covers the first regression. Its module `known_issues` has both stalls and the replay.
 
 **A restart.** A further tester, a model, restarted such a pool between its reset vote and the certificate. Nothing was confirmed in three of three runs,
-although all stake was reset and online. Deleting the record ends that. Storing the last reset vote is an untried fix.
+although all stake was reset and online. The vote was only in memory. The record now has the pool's reset votes, as up to 32 ranges of rounds, and is synced before each vote is sent.
+The last vote alone would not do, because a pool that is cut off votes again before the certificate reaches it. One range would cover rounds that a step of the clock skipped.
+`certificate_of_a_reset_vote_from_before_a_restart_ends_the_limit` failed before.

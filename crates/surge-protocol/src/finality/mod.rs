@@ -29,6 +29,7 @@ use surge_ledger::{PoolId, Slot};
 pub use exchange::FinalityJobResult;
 pub use message::FinalityMessage;
 pub use signing_record::SigningRecord;
+pub use unknown_votes::ResetVotes;
 
 use crate::chain::Checkpoints;
 use crate::votes::VotePool;
@@ -297,9 +298,8 @@ impl Finality {
             return;
         };
         let proofs = (self.unwritten.back()).map_or(&self.durable, |(_, proofs)| proofs);
-        let last_vote = self.rounds.last_reset_vote;
         if let Some(certificate) = &proofs.justified
-            && unknown_votes.is_after_reset(view, &certificate.link, last_vote)
+            && unknown_votes.is_after_reset(view, &certificate.link)
         {
             reset.unknown_votes = None;
             reset.lost_certificate = Some(Box::new(certificate.clone()));
@@ -325,6 +325,8 @@ impl Finality {
                 .and_then(|reset| reset.lost_certificate.is_none().then_some(true)),
             vote_end_round: self.reset.as_ref().map(|reset| reset.vote_end_round),
             renewal_round: self.reset.as_ref().and_then(|reset| reset.renewal_round),
+            reset_votes: (self.reset.as_ref())
+                .and_then(|reset| Some(reset.unknown_votes.as_ref()?.reset_votes.clone())),
         }
     }
 
@@ -336,14 +338,17 @@ impl Finality {
         link: CheckpointLink,
         keys: &PoolKeys,
     ) {
-        if (self.reset.as_ref()).is_none_or(|reset| reset.is_expired(link.target.round)) {
+        let Some(reset) =
+            (self.reset.as_mut()).filter(|reset| !reset.is_expired(link.target.round))
+        else {
             return;
+        };
+        if let Some(unknown_votes) = &mut reset.unknown_votes {
+            unknown_votes.reset_votes.record_vote(link.target);
         }
         let record = self.create_record(self.newest_proofs());
         effects.emit(Output::WriteSigningRecord(record));
-        if votes.cast_vote(effects, VoteSubject::Checkpoint(link), keys) {
-            self.rounds.last_reset_vote = Some(link);
-        }
+        votes.cast_vote(effects, VoteSubject::Checkpoint(link), keys);
     }
 
     /// Adopts and relays the certificates that have become durable.

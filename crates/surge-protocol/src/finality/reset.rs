@@ -61,7 +61,8 @@ impl Reset {
         Some(Self {
             config,
             round,
-            unknown_votes: (is_pool && record.has_unknown_votes()).then(UnknownVotes::default),
+            unknown_votes: (is_pool && record.has_unknown_votes())
+                .then(|| UnknownVotes::new(record.reset_votes.clone().unwrap_or_default())),
             consent_round: round.min(start_round),
             vote_end_round: record.vote_end_round.unwrap_or(round),
             renewal_round: is_pool.then(|| record.renewal_round.unwrap_or(round)),

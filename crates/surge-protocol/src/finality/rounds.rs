@@ -46,8 +46,6 @@ pub(super) struct Rounds {
     pub is_reset_vote_due: bool,
     /// Whether an ordinary vote could surround one from before a reset.
     pub is_ordinary_vote_unsafe: bool,
-    /// The last reset link for which this process voted.
-    pub last_reset_vote: Option<CheckpointLink>,
 }
 
 impl Rounds {
@@ -73,7 +71,6 @@ impl Rounds {
             cool_down_round: None,
             is_reset_vote_due: false,
             is_ordinary_vote_unsafe: false,
-            last_reset_vote: None,
         }
     }
 
@@ -168,7 +165,7 @@ impl Rounds {
             {
                 tracing::debug!(link.source.round, link.target.round, link.target.height, ?link.nominee, "voting for a checkpoint");
                 if link.is_reset() {
-                    reset_link = Some(link);
+                    reset_link = committee.find_seat(&keys.pool_id).map(|_| link);
                 } else {
                     votes.cast_vote(effects, subject, keys);
                 }

@@ -3,6 +3,7 @@
 use minicbor::{Decode, Encode};
 use surge_consensus::{Checkpoint, CheckpointCertificate, Round};
 
+use super::ResetVotes;
 use crate::{ReadResult, Record, RecoveredState, Store};
 
 /// What a node must remember even if it loses its data directory. Drivers keep it beside the keys.
@@ -39,6 +40,9 @@ pub struct SigningRecord {
     /// The newest round in which the pool ran while its reset had not expired. Defaults to `reset_round`.
     #[n(6)]
     pub renewal_round: Option<Round>,
+    /// The pool's reset votes while `has_vote_limit` is set. A certificate on one of them ends the limit.
+    #[n(7)]
+    pub reset_votes: Option<ResetVotes>,
 }
 
 impl SigningRecord {
@@ -56,6 +60,7 @@ impl SigningRecord {
             lost_certificate: newest.cloned().map(Box::new),
             vote_end_round: self.vote_end_round.filter(|_| loss_round.is_none()),
             renewal_round: self.renewal_round.filter(|_| loss_round.is_none()),
+            reset_votes: self.reset_votes.take().filter(|_| loss_round.is_none()),
             ..Self::default()
         };
     }

@@ -117,6 +117,38 @@ fn certificate_of_an_own_reset_vote_ends_the_limit_across_restarts() {
 }
 
 #[test]
+fn certificate_of_a_reset_vote_from_before_a_restart_ends_the_limit() {
+    // The certificate arrives before the pool votes again, or after a partition.
+    for round_count in [0, 100] {
+        let (mut harness, _) = create_confirmed_chain();
+        reset_without_record(&mut harness);
+        let link = *harness.voted_links.last().unwrap();
+        harness.restart_node(true, ChainPoint::from(&*harness.get_tip()));
+        harness.run_rounds(round_count);
+        send_certificate(&mut harness, link);
+        harness.run_rounds(3);
+        assert!(
+            has_ordinary_vote(&harness),
+            "the pool casts no ordinary vote"
+        );
+    }
+}
+
+#[test]
+fn reset_certificate_of_a_round_between_own_votes_does_not_end_the_limit() {
+    let (mut harness, _) = create_confirmed_chain();
+    reset_without_record(&mut harness);
+    let mut target = harness.voted_links.last().unwrap().target;
+    target.round += 1;
+    harness.now = harness.network.config.get_round_start(target.round + 2);
+    restart_and_vote(&mut harness);
+    send_certificate(&mut harness, CheckpointLink::create_reset(target));
+    assert_eq!(harness.get_metric("justified_round", None), target.round);
+    harness.run_rounds(3);
+    assert!(!has_ordinary_vote(&harness));
+}
+
+#[test]
 fn justified_own_block_ends_the_limit_and_differs_from_that_of_an_earlier_process() {
     let [first, second] = [1, 2].map(|seed| {
         let mut harness = reset_large_pool();
