@@ -17,6 +17,7 @@ CREATE TABLE IF NOT EXISTS accounts (address TEXT PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS balances (
     address TEXT, unit TEXT, quantity TEXT NOT NULL, PRIMARY KEY (address, unit)
 );
+CREATE TABLE IF NOT EXISTS account_outputs (reference TEXT PRIMARY KEY, address TEXT NOT NULL);
 CREATE TABLE IF NOT EXISTS credited_blocks (height INTEGER PRIMARY KEY);
 """
 
@@ -81,11 +82,22 @@ class DepositLedger:
         with self.lock, self.database:
             self.database.execute("INSERT INTO credited_blocks VALUES (?)", [height])
             for transaction in transactions:
-                # The only output of a `failed` transaction returns collateral, which is no deposit.
-                if transaction["status"] != "confirmed":
-                    continue
-                for output in transaction["outputs"]:
-                    self._credit_output(output)
+                self._credit_transaction(transaction)
+
+    def _credit_transaction(self, transaction: Any) -> None:
+        query = "SELECT address FROM account_outputs WHERE reference = ?"
+        spending_addresses = {
+            address
+            for reference in transaction["inputs"]
+            for address in self._select_column(query, reference)
+        }
+        for output in transaction["outputs"]:
+            row = [f"{transaction['id']}#{output['index']}", output["address"]]
+            self.database.execute("INSERT INTO account_outputs VALUES (?, ?)", row)
+            # Only the exchange can spend from an account, so what returns to it is change. The only
+            # output of a `failed` transaction returns collateral. Neither is a deposit.
+            if transaction["status"] == "confirmed" and output["address"] not in spending_addresses:
+                self._credit_output(output)
 
     def _credit_output(self, output: Any) -> None:
         for unit, quantity in {"lovelace": output["lovelace"], **output["assets"]}.items():

@@ -14,14 +14,19 @@ from gateway import Gateway
 
 
 def create_ledger(monkeypatch, deposits, on_request, sends_positions=True):
-    """`deposits` has the address and the lovelace of each confirmed block's only output."""
+    """`deposits` has the address and the lovelace of each confirmed block's only output, and then
+    the heights whose outputs its transaction spends. A transaction's id is its height."""
 
     def iterate_lines(from_height, addresses):
         on_request(addresses)
         yield from [b"id: %d-0" % (from_height - 1), b'data: {"type": "sync"}', b""]
-        for height, (address, lovelace) in list(enumerate(deposits, 1))[from_height - 1 :]:
-            output = {"address": address, "lovelace": lovelace, "assets": {}}
-            transactions = [{"status": "confirmed", "outputs": [output]}]
+        for height in range(from_height, len(deposits) + 1):
+            address, lovelace, *spent_heights = deposits[height - 1]
+            output = {"index": 0, "address": address, "lovelace": lovelace, "assets": {}}
+            inputs = [f"{spent_height}#0" for spent_height in spent_heights]
+            transactions = [
+                {"id": str(height), "status": "confirmed", "inputs": inputs, "outputs": [output]}
+            ]
             event = {"type": "confirmation", "height": height, "transactions": transactions}
             if address in addresses:
                 yield from [b"id: %d-0" % height, b"data: " + json.dumps(event).encode(), b""]
@@ -83,3 +88,17 @@ def test_follows_more_accounts_than_fit_in_one_request(monkeypatch):
     deposits.extend([(addresses[-1], 5), (addresses[0], 7)])
     assert list(itertools.islice(ledger.follow_chain(), 2)) == [1, 2]
     assert [(address, ledger.get_balance(address)) for address, _ in deposits] == deposits
+
+
+@pytest.mark.parametrize("filter_address_count", [1, 2])
+def test_credits_no_change_of_a_spend_from_a_deposit_address(monkeypatch, filter_address_count):
+    monkeypatch.setattr("deposits.MAX_FILTER_ADDRESS_COUNT", filter_address_count)
+    deposits = []
+    ledger = create_ledger(monkeypatch, deposits, lambda _: None)
+    ledger.open_account("first")
+    ledger.open_account("second")
+    # A deposit, two sweeps with change, a withdrawal to another account, and a further deposit.
+    deposits.extend([("first", 50), ("first", 20, 1), ("first", 9, 2), ("second", 8, 3)])
+    deposits.append(("first", 3))
+    assert 5 in ledger.follow_chain()
+    assert [ledger.get_balance("first"), ledger.get_balance("second")] == [53, 8]
