@@ -106,10 +106,19 @@ class FeedGateway(Gateway):
         return fields["address"] in self.addresses and "reference_script_hash" not in fields
 
     def _read_chain_outputs(self, block_hash: str) -> None:
+        try:
+            self._read_pages("/v1", block_hash)
+        except requests.HTTPError as error:
+            if error.response is None or "Surge-Unknown-Order" not in error.response.headers:
+                raise
+            # The node lacks the chain order until it has backfilled the blocks that it skipped.
+            self._read_pages("/by-reference/v1", block_hash)
+
+    def _read_pages(self, prefix: str, block_hash: str) -> None:
         self.chain_outputs = {}
         for address in self.addresses:
             for page in itertools.count(1):
-                path = f"/v1/addresses/{address}/utxos"
+                path = f"{prefix}/addresses/{address}/utxos"
                 rows = self.get_json(path, block=block_hash, count=PAGE_SIZE, page=page)
                 self.chain_outputs.update(
                     decode_output(row["transaction_id"], row)
