@@ -345,8 +345,9 @@ pub struct CommitteeSeat {
 
 /// Fees in lovelace. A transaction of `size` bytes should pay the greater of
 /// `min_fee_constant + min_fee_per_byte * size` and `recommended_fee_per_byte * size`. One with
-/// scripts should pay its own minimum fee and `recommended_surplus_per_byte * (size + input_bytes / 6 +
-/// steps / steps_per_byte)`, where `input_bytes` is the size of the outputs that it spends or reads.
+/// scripts or large inputs should pay its own minimum fee and
+/// `recommended_surplus_per_byte * (size + input_bytes / 6 + steps / steps_per_byte)`, where
+/// `input_bytes` is the size of the outputs that it spends or reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Fees {
     pub min_fee_constant: u64,

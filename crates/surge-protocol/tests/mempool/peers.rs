@@ -1,9 +1,9 @@
 //! Claims and forwarding between mempools.
 
 use surge_consensus::testing::TestNetwork;
-use surge_ledger::Coin;
+use surge_ledger::{Coin, Datum, Output, Value};
 use surge_protocol::{
-    PeerId,
+    PeerId, SubmitError,
     mempool::{EncodedTransaction, MempoolMessage, WaitReport},
 };
 
@@ -469,6 +469,59 @@ fn the_recommended_fee_is_admitted_above_the_floor_of_the_peers() {
         .map(create_mint)
         .find(|mint| mint.fee() >= minimum.fee() + surplus_per_byte * byte_count);
     node.submit_transaction(&mint.unwrap()).unwrap();
+}
+
+#[test]
+fn the_recommended_fee_covers_the_outputs_that_a_transaction_reads() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    let datum = surge_crypto::codec::encode(&vec![u32::MAX; 2_400]);
+    let output = Output::with_attachments(
+        &network.wallet_address,
+        &Value::from_coin(60_000_000),
+        Some(Datum::Inline(&datum)),
+        None,
+    )
+    .unwrap();
+    let creator = network.sign_transaction(network.begin_payment(400).add_output(output.clone()));
+    node.add_body(&[&creator]);
+    let (reference, _) = (creator.iter_outputs())
+        .find(|(_, created)| created.to_output() == output)
+        .unwrap();
+    let report = WaitReport {
+        floor_surplus: 1_000,
+        ..WaitReport::default()
+    };
+    report_from_pools(&network, &mut node, 6, 0..6, report);
+    node.advance_seconds(2);
+    assert!(count_admitted(&mut node, 0..400) < 400);
+    node.advance_step();
+    let parameters = &node.chain.tip().praos.context().parameters.ledger;
+    let surplus_per_byte = node.get_metric("mempool_fee_per_byte") - parameters.fee_per_byte;
+    let units = surge_ledger::ExUnits {
+        memory: 100_000,
+        steps: 10_000_000,
+    };
+    let script = surge_ledger::costly::CostlyScript::create_succeeding(units);
+    let create_reader = |fee_percent| {
+        let builder = network.begin_payment(401).set_fee_percent(fee_percent);
+        let builder = script.add_to(builder, network.funds[401].0);
+        network.sign_transaction(builder.add_reference_input(reference, &output))
+    };
+    let minimum = create_reader(100);
+    let mut submit_reader = |input_bytes: usize| {
+        let byte_count = (minimum.size() + input_bytes / 6) as Coin
+            + units.steps / surge_protocol::mempool::STEPS_PER_BYTE;
+        let fee = minimum.fee() + surplus_per_byte * byte_count;
+        let mut readers = (100..).map(create_reader);
+        node.submit_transaction(&readers.find(|reader| reader.fee() >= fee).unwrap())
+    };
+    let result = submit_reader(0);
+    assert!(
+        matches!(result, Err(SubmitError::Overloaded { .. })),
+        "{result:?}"
+    );
+    submit_reader(output.bytes().len() + network.funds[401].1.bytes().len()).unwrap();
 }
 
 #[test]
