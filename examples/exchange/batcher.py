@@ -20,8 +20,9 @@ from pool import Pool, PoolNotFoundError
 
 # Bounds the wait for an event after a submission or a refusal.
 RETRY_DELAY_S = 1
+OVERLOAD_STATUS_CODE = 425
 # The transaction is invalid, or the network is overloaded. Another gateway would answer the same.
-REFUSAL_STATUS_CODES = (400, 425)
+REFUSAL_STATUS_CODES = (400, OVERLOAD_STATUS_CODE)
 
 logger = logging.getLogger(__name__)
 
@@ -87,7 +88,9 @@ class Batcher:
             if isinstance(cause, ApiError) and cause.status_code not in REFUSAL_STATUS_CODES:
                 raise cause from None
             logger.warning("%d orders are not settled: %s", len(orders), error)
-            self.refusal_counts.update(order.output.input for order in orders)
+            # An overload is no fault of these orders, and smaller batches would cost more.
+            if not (isinstance(cause, ApiError) and cause.status_code == OVERLOAD_STATUS_CODE):
+                self.refusal_counts.update(order.output.input for order in orders)
             gateway.apply_events(RETRY_DELAY_S)
             return None
         # The next settlement spends this one's outputs.

@@ -9,6 +9,7 @@ from typing import Any
 
 import pycardano as cardano
 import requests
+from fees import add_fee_surplus
 
 REQUEST_TIMEOUT_S = 30
 STATUS_TIMEOUT_S = 600
@@ -61,6 +62,7 @@ class Gateway:
 
     def submit_transaction(self, builder: cardano.TransactionBuilder, wallet: Wallet) -> str:
         """Balances and signs `builder` with `wallet`, and returns the pending transaction's id."""
+        add_fee_surplus(builder, wallet.key, wallet.address, self.get_json("/v1/fees"))
         transaction = builder.build_and_sign([wallet.key], change_address=wallet.address)
         return str(self.context.submit_tx(transaction))
 

@@ -5,6 +5,7 @@ import signal
 from types import SimpleNamespace
 
 import pycardano as cardano
+import pytest
 from batcher import Batcher
 from blockfrost import ApiError, BlockFrostApi
 from gateway import Gateway
@@ -109,3 +110,45 @@ def test_leaves_a_gateway_that_answers_503_to_submissions(devnet, monkeypatch):
     batcher = Batcher(exchange.batcher, exchange.pool, [devnet.urls[0], devnet.urls[2]])
     assert batcher.settle_next_batch(TIMEOUT_S) is None
     assert batcher.gateway_urls[0] == devnet.urls[2]
+
+
+@pytest.mark.parametrize("surplus_per_byte", [1_000, 10**9])
+def test_settles_at_the_recommended_fee_up_to_a_limit(devnet, monkeypatch, surplus_per_byte):
+    exchange = create_exchange(devnet.faucet, devnet.urls[0])
+    exchange.market.place_order(exchange.trader, 10, 5 * ADA)
+    get_json, fees = Gateway.get_json, exchange.market.gateway.get_json("/v1/fees")
+    fees["recommended_surplus_per_byte"] = surplus_per_byte
+
+    def report_overload(gateway, path, **parameters):
+        return fees if path == "/v1/fees" else get_json(gateway, path, **parameters)
+
+    monkeypatch.setattr(Gateway, "get_json", report_overload)
+    batcher = Batcher(exchange.batcher, exchange.pool, [devnet.urls[0]])
+    transaction_id = batcher.settle_next_batch(TIMEOUT_S)
+    gateway = exchange.market.gateway
+    gateway.wait_for_confirmation(transaction_id)
+    transaction = gateway.get_json(f"/api/v0/txs/{transaction_id}")
+    redeemers = gateway.get_json(f"/api/v0/txs/{transaction_id}/redeemers")
+    steps, memory = (sum(int(row[key]) for row in redeemers) for key in ("unit_steps", "unit_mem"))
+    surplus = int(transaction["fees"]) - cardano.fee(
+        gateway.context, transaction["size"], steps, memory
+    )
+    byte_count = transaction["size"] + steps // fees["steps_per_byte"]
+    expected = min(surplus_per_byte, 5_000) * byte_count
+    assert expected <= surplus <= 1.5 * expected
+
+
+def test_keeps_its_batch_after_an_overload(devnet, monkeypatch):
+    exchange = create_exchange(devnet.faucet, devnet.urls[0])
+    place_confirmed_orders(exchange)
+
+    def refuse_submission(*_):
+        monkeypatch.undo()
+        body = {"status_code": 425, "error": "Too Early", "message": "the mempool is full"}
+        raise ApiError(SimpleNamespace(status_code=425, json=lambda: body))
+
+    monkeypatch.setattr(BlockFrostApi, "transaction_submit", refuse_submission)
+    batcher = Batcher(exchange.batcher, exchange.pool, [devnet.urls[0]])
+    assert batcher.settle_next_batch(TIMEOUT_S) is None
+    assert batcher.settle_next_batch(TIMEOUT_S)
+    assert exchange.market.list_open_orders() == []
