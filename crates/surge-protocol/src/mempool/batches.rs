@@ -40,7 +40,7 @@ impl<'a> AppliedBatch<'a> {
         }
     }
 
-    fn from_endorser_block(id: AnnouncementId, eb: &'a ValidatedEb) -> Self {
+    pub fn from_endorser_block(id: AnnouncementId, eb: &'a ValidatedEb) -> Self {
         Self {
             id: BatchId::EndorserBlock(id),
             diff: &eb.diff,

@@ -36,6 +36,7 @@ mod forwarding;
 mod lane;
 mod lifecycle;
 mod local;
+mod lost_ancestors;
 mod message;
 mod metrics;
 mod pacer;

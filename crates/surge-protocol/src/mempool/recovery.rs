@@ -26,6 +26,8 @@ use super::{
     expiry::{FinalOutcome, FinalityCheck, Outcomes},
     lifecycle::RECHECK_INTERVAL,
     local::{Entry, Stage},
+    lost_ancestors::{CommittedEbs, read_lost_ancestors},
+    pending::{TrackedTransactions, Verdict},
 };
 use crate::{Admission, AdmissionStatus, Effects, HistoryGap, Job, JobPriority, Store, cost};
 
@@ -39,6 +41,8 @@ pub(super) struct StoredAdmissions {
     recovered_ids: IndexSet<TransactionId, RandomState>,
     /// Those that an unconfirmed block includes, by their index in the batch.
     included_indexes: BTreeMap<BatchId, BTreeSet<u32>>,
+    /// The unconfirmed EBs that the previous run committed, until its admissions are loaded.
+    committed_ebs: CommittedEbs,
     deferred_ids: Vec<TransactionId>,
     /// Set from a snapshot sync until the store has indexed the skipped blocks.
     pub has_gap: bool,
@@ -66,6 +70,9 @@ impl StoredAdmissions {
     pub fn apply_change(&mut self, change: &Change) {
         for batch in iter_block_batches(&change.confirmed) {
             self.included_indexes.remove(&batch.id);
+            if let BatchId::EndorserBlock(id) = batch.id {
+                self.committed_ebs.remove(&id);
+            }
         }
         for batch in change.iter_removed() {
             let Some(indexes) = self.included_indexes.remove(&batch.id) else {
@@ -168,6 +175,8 @@ pub(super) fn read_outcomes(
 pub(super) struct LoadedAdmissions {
     admissions: DecodedAdmissions,
     outcomes: Outcomes,
+    /// See [`read_lost_ancestors`].
+    lost_ancestors: Vec<Arc<VerifiedTransaction>>,
     /// Whether the store had a history gap, which leaves every expiry undecided.
     had_gap: bool,
     /// The ids of the job, without `unread_ids`.
@@ -218,6 +227,13 @@ impl Mempool {
         }
     }
 
+    /// Passes the unconfirmed EBs that the previous run committed, which may have ancestors of its admissions.
+    pub fn register_committed_ebs(&mut self, committed_ebs: CommittedEbs) {
+        if self.stored.is_loading() {
+            self.stored.committed_ebs = committed_ebs;
+        }
+    }
+
     /// Tracks `transaction`, whose record `admission` was read from disk.
     pub(super) fn track_stored(
         &mut self,
@@ -236,6 +252,8 @@ impl Mempool {
     /// the disk, from which it is read again as after a restart.
     pub fn open_history_gap(&mut self) {
         self.stored.has_gap = true;
+        // A skipped block may have any of their transactions.
+        self.stored.committed_ebs.clear();
         for id in self.local.collect_ids(|_| true) {
             let entry = self.local.remove_entry(&id).filter(Entry::is_pending);
             (self.stored.encodings)
@@ -326,6 +344,7 @@ impl Mempool {
         create_output: fn(LoadResult<LoadedAdmissions>) -> JobOutput,
     ) {
         let (check, views) = (self.create_finality_check(), self.views.clone());
+        let committed_ebs = self.stored.committed_ebs.clone();
         let cost = (cost::READ_RECORD + cost::VERIFY_TRANSACTION) * ids.len() as u32;
         effects.spawn(Job::new(
             "load_admissions",
@@ -339,11 +358,25 @@ impl Mempool {
                 let mut admissions = read_admissions(store, &ids, &mut unread_ids);
                 let deferred_ids = extract_undecided(&mut admissions, &gap, &views);
                 let outcomes = read_outcomes(store, &check, &mut admissions, &mut unread_ids);
+                let lost_ancestors = match gap.is_empty() {
+                    true => {
+                        let transactions = admissions.iter().map(|(_, transaction)| transaction);
+                        read_lost_ancestors(
+                            store,
+                            &views,
+                            &committed_ebs,
+                            transactions,
+                            &mut unread_ids,
+                        )
+                    }
+                    false => Vec::new(),
+                };
                 for id in &unread_ids {
                     ids.swap_remove(id);
                 }
                 MempoolJobResult(create_output(Ok(LoadedAdmissions {
                     outcomes,
+                    lost_ancestors,
                     had_gap: !gap.is_empty(),
                     read_ids: ids,
                     unread_ids,
@@ -413,7 +446,13 @@ impl Mempool {
         self.stored.has_gap |= loaded.had_gap;
         self.stored.deferred_ids.extend(loaded.deferred_ids);
         let suspended_ids = self.local.collect_ids(|entry| entry.stage.is_suspended());
-        let mut ids = Vec::new();
+        if !self.stored.is_loading() {
+            self.stored.committed_ebs.clear();
+        }
+        let mut ancestors = loaded.lost_ancestors;
+        ancestors.retain(|ancestor| !self.stored.has_gap && !self.local.is_tracked(&ancestor.id()));
+        let ancestors = (ancestors.into_iter()).map(|ancestor| (ancestor, Verdict::Unchecked));
+        let mut ids = self.track_ancestors(effects, ancestors);
         for (admission, transaction) in loaded.admissions {
             if self
                 .local

@@ -114,6 +114,7 @@ impl Node {
             recovered.admissions,
             view.clone(),
         );
+        mempool.register_committed_ebs(recovered.committed_ebs);
         if !recovered.history_gap.is_empty() {
             mempool.open_history_gap();
         }

@@ -164,6 +164,7 @@ impl TestNode {
             admissions,
             &self.chain,
         );
+        (self.mempool).register_committed_ebs(self.store.committed_ebs.clone());
         self.sealed.clear();
         self.pending = PendingView::new(Arc::new(self.chain.clone()));
     }
@@ -349,7 +350,8 @@ impl TestNode {
 
     /// Adopts a block that commits the tip's announcement.
     pub fn commit_branch(&mut self) {
-        let (_, eb) = self.branch.endorser_blocks.remove(0);
+        let (id, eb) = self.branch.endorser_blocks.remove(0);
+        self.store.committed_ebs.insert(id, eb.clone());
         let header = self.chain.tip().header.as_ref().unwrap();
         let commit = self.network.create_commit(header.announcement().unwrap());
         self.add_block(BlockContent {

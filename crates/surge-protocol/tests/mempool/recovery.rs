@@ -185,7 +185,65 @@ fn an_expiry_becomes_final_although_a_crash_interrupts_the_rollback_of_a_foreign
     assert_orphan_becomes_final_after_crash(|node, parent| node.add_body(&[parent]));
 }
 
-pub fn assert_orphan_becomes_final_after_crash(include_parent: fn(&mut TestNode, &Transaction)) {
+fn commit_transactions(node: &mut TestNode, transactions: &[Transaction]) {
+    let data = node.network.create_endorser_block(0, transactions);
+    node.add_bundle(data.bundles[0].clone());
+    node.announce_endorser_block(&data);
+    node.commit_branch();
+}
+
+#[test]
+fn an_expiry_becomes_final_although_a_crash_interrupts_the_rollback_of_a_committed_eb() {
+    assert_orphan_becomes_final_after_crash(|node, parent| {
+        commit_transactions(node, std::slice::from_ref(parent))
+    });
+}
+
+/// Returns a node that has restarted without the records of a rollback, and a chain of two
+/// transactions from a committed EB that was rolled back, followed by their admitted descendant.
+fn crash_during_rollback_of_chain() -> (TestNode, [Transaction; 3]) {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let grandparent = network.create_payment(0);
+    let parent = network.create_child(&grandparent);
+    let chain = [grandparent, parent.clone(), network.create_child(&parent)];
+    commit_transactions(&mut node, &chain[..2]);
+    node.submit_transaction(&chain[2]).unwrap();
+    node.chain.unconfirmed.clear();
+    node.restart_mempool();
+    (node, chain)
+}
+
+#[test]
+fn the_ancestors_in_a_rolled_back_committed_eb_are_pending_after_a_crash_and_a_read_error() {
+    for read_count in 0..12 {
+        let (mut node, chain) = crash_during_rollback_of_chain();
+        node.store.fail_read_after(read_count);
+        node.set_problems([]);
+        // Other producers may hold the bundle of the ancestors until it expires.
+        node.advance_seconds(10 + node.network.config.lane.bundle_lifetime_ms as u32 / 1_000);
+        assert!(node.store.has_read_failed());
+        assert_eq!(node.list_pending().len(), chain.len());
+        assert!((collect_ids(&chain).iter()).all(|id| node.get_sealed_ids().contains(id)));
+    }
+}
+
+#[test]
+fn ancestors_from_a_rolled_back_committed_eb_that_have_landed_again_expire_no_descendant() {
+    for is_confirmed in [false, true] {
+        let (mut node, [grandparent, parent, child]) = crash_during_rollback_of_chain();
+        node.add_body(&[&grandparent, &parent]);
+        if is_confirmed {
+            node.confirm_tip();
+        }
+        node.set_problems([]);
+        node.advance_seconds(60);
+        assert_eq!(node.list_pending(), [child.id()]);
+        assert!(!node.has_admission(&parent));
+    }
+}
+
+fn assert_orphan_becomes_final_after_crash(include_parent: fn(&mut TestNode, &Transaction)) {
     let network = create_network();
     let mut node = TestNode::new(&network);
     let parent = network.create_payment(0);
