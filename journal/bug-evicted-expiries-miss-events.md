@@ -10,8 +10,10 @@
 
 **Cost.** Up to 125 MB of memory in a flood, by the index's own estimate. A flood delays the revival of contested payments.
 
-**What remains.** The index is not stored, so an expiry whose bytes were deleted never becomes final after a restart, or if the index was full. Deriving `final` at each query from a stored summary has no such limit, but needs an unbounded walk over ancestors in the API. It was not built.
+**Restarts.** The index was at first not stored, so an expiry whose bytes were deleted never became final after a restart. Its record now keeps the dependencies, fee and TTL (`Admission::conditions`, an optional field of disk version 5) and stays open. A start rebuilds the index from those records, and checks each once. That costs about 200 B in the store and in the replica per such payment, by estimate, and the index's limit bounds their number.
 
-**Tests.** These failed before the fix: `an_evicted_replacement_is_revived_before_the_payment_that_it_replaced`, `a_replacement_with_an_expired_parent_is_revived_before_the_payment_that_it_replaced`, `evicted_expiries_become_final_in_time`, `an_expiry_becomes_final_after_its_bytes_were_deleted` and `a_payment_with_a_short_ttl_is_admitted_during_a_flood_of_undecided_expiries`. `an_expiry_whose_bytes_were_deleted_becomes_final_after_a_restart` is expected to fail.
+**What remains.** An expiry whose bytes are deleted while the index is full never becomes final. Some of these expiries never become final anyway, so any bounded index can be filled. Keeping the bytes instead would let one client stop admission again. Deriving `final` at each query from a stored summary has no such limit, but needs an unbounded walk over ancestors in the API. It was not built.
+
+**Tests.** These failed before the fix: `an_evicted_replacement_is_revived_before_the_payment_that_it_replaced`, `a_replacement_with_an_expired_parent_is_revived_before_the_payment_that_it_replaced`, `evicted_expiries_become_final_in_time`, `an_expiry_becomes_final_after_its_bytes_were_deleted` and `a_payment_with_a_short_ttl_is_admitted_during_a_flood_of_undecided_expiries`. `an_expiry_whose_bytes_were_deleted_becomes_final_after_a_restart` was an expected failure, and `an_expiry_whose_bytes_were_deleted_becomes_final_although_the_index_was_full` is one.
 
 **Untested.** No test fails without the bound on the predecessors that one revival tries, because the mempool counts no revalidations. `the_last_of_many_replacements_is_revived_with_its_chain_of_ancestors` shows only that the bound keeps the order.

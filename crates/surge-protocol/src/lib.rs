@@ -60,7 +60,7 @@ pub use problem::{HistorySource, IsolationCause, Problem, StallCause};
 pub use store::{
     Admission, AdmissionStatus, BlockData, ConfirmedBlock, ConfirmedEb, Expiry, HistoryGap,
     NO_EXPIRY_SLOT, Object, ObjectKey, ReadError, ReadResult, Record, RecoveredState, SignedKind,
-    SnapshotImport, Store, TransactionLocation, WriteTicket, get_sync_interval,
+    SnapshotImport, Store, TransactionLocation, ValidityConditions, WriteTicket, get_sync_interval,
 };
 pub use sync::readiness::Readiness;
 pub use view::{BranchView, ChainPoint, ChainView};

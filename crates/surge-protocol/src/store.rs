@@ -11,7 +11,7 @@ use surge_consensus::{
     CheckpointCertificate, EbHash, Header, Height, Manifest, ValidatedEb, VerifiedBundle,
 };
 use surge_crypto::Hash32;
-use surge_ledger::{Coin, Slot, TransactionId, restore_transaction};
+use surge_ledger::{Coin, OutputReference, Slot, TransactionId, restore_transaction};
 
 pub use self::history_gap::{BlockData, HistoryGap, SnapshotImport};
 
@@ -103,12 +103,29 @@ pub struct Admission {
     /// The signed transaction. Empty once the expiry is final, or the node has stopped tracking it.
     #[cbor(n(3), with = "surge_crypto::codec::bytes")]
     pub bytes: Bytes,
+    /// Replaces `bytes` for an expiry that is not final, if the node has deleted those.
+    #[n(4)]
+    pub conditions: Option<Box<ValidityConditions>>,
+}
+
+/// The parts of a transaction from which confirmed history can prove that it will never land.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct ValidityConditions {
+    /// The outputs that it spends or reads.
+    #[n(0)]
+    pub dependencies: Vec<OutputReference>,
+    #[n(1)]
+    pub ttl: Option<Slot>,
+    /// Orders it among its expired rivals.
+    #[n(2)]
+    pub fee: Coin,
 }
 
 impl Admission {
     /// Returns whether only its status remains, so that a restart does not resume it.
     pub fn is_closed(&self) -> bool {
-        matches!(&self.status, AdmissionStatus::Expired(expiry) if expiry.is_final || self.bytes.is_empty())
+        let has_only_status = self.bytes.is_empty() && self.conditions.is_none();
+        matches!(&self.status, AdmissionStatus::Expired(expiry) if expiry.is_final || has_only_status)
     }
 }
 

@@ -156,6 +156,7 @@ fn write_admissions(database: &Database, step: &Step, percent: usize) {
             admitted_slot: step.blocks[0].slot,
             status: AdmissionStatus::Pending,
             bytes: transaction.bytes().clone(),
+            conditions: None,
         };
         database.write(&[Record::Admission(admission)]).unwrap();
         if number.is_multiple_of(100) {

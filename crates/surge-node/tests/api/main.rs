@@ -220,6 +220,7 @@ impl Fixture {
             admitted_slot: 0,
             status,
             bytes: transaction.bytes().clone(),
+            conditions: None,
         };
         self.database
             .write(&[Record::Admission(admission)])

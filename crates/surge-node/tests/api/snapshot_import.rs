@@ -22,6 +22,7 @@ async fn node_answers_503_for_what_a_skipped_block_may_hold() {
         admitted_slot: import.slot + 1,
         status: AdmissionStatus::Pending,
         bytes: pending.bytes().clone(),
+        conditions: None,
     };
     fixture
         .database

@@ -3,7 +3,8 @@
 //! Those that exceed their share of memory are *evicted*: only a summary stays. They are read back
 //! from disk when an event concerns them, and otherwise in turn, until each one is valid again,
 //! confirmed or finally expired. Beyond their share of the disk, the node deletes the bytes of
-//! those that confirmed history has left undecided. Their summaries can still make them final.
+//! those that confirmed history has left undecided. Their summaries, which their records keep for a
+//! restart, can still make them final.
 
 use std::{cmp::Reverse, time::Duration};
 
@@ -322,12 +323,15 @@ impl Mempool {
                 && !index.due_ids().contains(&admission.id)
                 && let Some(entry) = self.local.remove_entry(&admission.id)
             {
+                let mut conditions = None;
                 if index.memory_bytes() < effects.limits.mempool.max_expiry_index_bytes {
                     let summary = ExpirySummary::new(&entry.transaction, entry.admitted_slot, time);
+                    conditions = Some(summary.to_conditions());
                     index.insert_summary(ExpirySummary { size: 0, ..summary });
                 }
                 self.answers.unwritten.push(Record::Admission(Admission {
                     bytes: Default::default(),
+                    conditions,
                     ..admission
                 }));
             } else {

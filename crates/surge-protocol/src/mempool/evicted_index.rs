@@ -12,7 +12,7 @@ use indexmap::IndexSet;
 use surge_consensus::Timestamp;
 use surge_ledger::{Coin, OutputReference, Slot, TransactionId, VerifiedTransaction};
 
-use crate::Admission;
+use crate::{Admission, ValidityConditions};
 
 /// Least size with which an evicted expiry counts, which bounds the memory of the index.
 const MIN_CHARGED_BYTES: usize = 1_024;
@@ -53,16 +53,26 @@ impl ExpirySummary {
 
     /// Creates the summary of a record that has not been decoded. The caller must mark it as due.
     pub fn from_admission(admission: &Admission, expiry_time: Timestamp) -> Self {
+        let conditions = admission.conditions.as_deref();
         Self {
             id: admission.id,
             admitted_slot: admission.admitted_slot,
             expiry_time,
-            fee: 0,
-            dependencies: Box::default(),
+            fee: conditions.map_or(0, |conditions| conditions.fee),
+            dependencies: (conditions.map(|conditions| conditions.dependencies[..].into()))
+                .unwrap_or_default(),
             has_read_failed: false,
-            ttl: None,
+            ttl: conditions.and_then(|conditions| conditions.ttl),
             size: admission.bytes.len(),
         }
+    }
+
+    pub fn to_conditions(&self) -> Box<ValidityConditions> {
+        Box::new(ValidityConditions {
+            dependencies: self.dependencies.to_vec(),
+            ttl: self.ttl,
+            fee: self.fee,
+        })
     }
 
     pub fn has_bytes(&self) -> bool {

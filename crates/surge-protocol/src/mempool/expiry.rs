@@ -72,6 +72,7 @@ impl Entry {
             admitted_slot: self.admitted_slot,
             status,
             bytes,
+            conditions: None,
         })
     }
 
@@ -263,6 +264,7 @@ impl Mempool {
                     admitted_slot,
                     status: create_expiry_status(id, root, &reason, true),
                     bytes: Bytes::new(),
+                    conditions: None,
                 }));
             }
             let is_unselected = |id: &_| !self.local.get_stage(id).is_some_and(Stage::is_selected);

@@ -204,7 +204,7 @@ fn extract_undecided(
 }
 
 impl Mempool {
-    /// Marks the `admissions` of the previous run for loading, except the expiries beyond their share of memory.
+    /// Marks the `admissions` of the previous run for loading, except the expiries without bytes or beyond their share of memory.
     pub(super) fn register_stored(&mut self, effects: &Effects, mut admissions: Vec<Admission>) {
         admissions.sort_by_key(|admission| admission.admitted_slot);
         let (limits, mut expired_bytes) = (
@@ -214,7 +214,7 @@ impl Mempool {
         for admission in admissions {
             let is_expired = admission.status != AdmissionStatus::Pending;
             expired_bytes += admission.bytes.len() as u64 * u64::from(is_expired);
-            if is_expired && expired_bytes > limits.memory_bytes {
+            if is_expired && (expired_bytes > limits.memory_bytes || admission.bytes.is_empty()) {
                 let index = &mut self.expiries.evicted.index;
                 index.insert_summary(ExpirySummary::from_admission(&admission, effects.now));
                 index.mark_due(admission.id);

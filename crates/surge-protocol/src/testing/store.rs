@@ -215,6 +215,7 @@ pub fn create_admission(transaction: &VerifiedTransaction, status: AdmissionStat
         admitted_slot: 1,
         status,
         bytes: transaction.bytes().clone(),
+        conditions: None,
     })
 }
 

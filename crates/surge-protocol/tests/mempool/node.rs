@@ -154,7 +154,7 @@ impl TestNode {
             .keys()
             .filter_map(|id| self.store.get_admission(id).unwrap());
         let admissions = admissions
-            .filter(|admission| !admission.bytes.is_empty())
+            .filter(|admission| !admission.is_closed())
             .collect();
         self.effects.readiness = Default::default();
         self.mempool = start_mempool(

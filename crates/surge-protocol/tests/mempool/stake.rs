@@ -311,12 +311,38 @@ fn an_evicted_chain_is_pending_again_within_seconds_also_after_a_restart() {
 
 #[test]
 fn an_expiry_becomes_final_after_its_bytes_were_deleted() {
-    assert_expiry_without_bytes_becomes_final(|_| {});
+    assert_expiry_without_bytes_becomes_final(u64::MAX, |_| {});
 }
 
-pub fn assert_expiry_without_bytes_becomes_final(inject_fault: fn(&mut TestNode)) {
+#[test]
+fn an_expiry_whose_bytes_were_deleted_becomes_final_after_a_restart() {
+    assert_expiry_without_bytes_becomes_final(u64::MAX, |node| {
+        node.restart_mempool();
+        node.set_problems([]);
+    });
+}
+
+#[test]
+fn a_chain_whose_bytes_were_deleted_becomes_final_after_a_spend_that_precedes_a_restart() {
+    let (mut node, chain) = create_old_chain(1_000);
+    let synced_admissions = node.store.admissions.clone();
+    node.add_body(&[&node.network.create_payment(0)]);
+    node.confirm_tip();
+    node.store.admissions = synced_admissions;
+    node.restart_mempool();
+    node.set_problems([]);
+    node.advance_seconds(20);
+    let is_final = |transaction| node.get_expiry(transaction).unwrap().is_final;
+    assert!(chain.iter().all(is_final), "the chain is not final");
+}
+
+pub fn assert_expiry_without_bytes_becomes_final(
+    max_index_bytes: u64,
+    inject_fault: fn(&mut TestNode),
+) {
     let network = create_network();
     let mut node = TestNode::new(&network);
+    node.effects.limits.mempool.max_expiry_index_bytes = max_index_bytes;
     let registrations = [0, 1, 2].map(|index| {
         network.sign_transaction(add_registration(network.begin_payment(index), &network))
     });

@@ -220,6 +220,7 @@ fn admission_that_a_skipped_block_may_include_expires_only_after_the_backfill() 
             admitted_slot: 0,
             status: AdmissionStatus::Pending,
             bytes: transaction.bytes().clone(),
+            conditions: None,
         };
         fixture
             .harness

@@ -154,6 +154,31 @@ fn admission_ends_confirmed_or_finally_expired() {
 }
 
 #[test]
+fn an_expiry_with_conditions_instead_of_bytes_is_resumed_until_it_is_final() {
+    let mut fixture = Fixture::new();
+    let payment = fixture.network.create_payment(0);
+    fixture.write_durably(&[Record::Admission(surge_protocol::Admission {
+        id: payment.id(),
+        admitted_slot: 1,
+        status: create_expiry(false),
+        bytes: Default::default(),
+        conditions: Some(Box::new(surge_protocol::ValidityConditions {
+            dependencies: payment.inputs().to_vec(),
+            ttl: Some(7),
+            fee: payment.fee(),
+        })),
+    })]);
+    let conditions = fixture.restart().admissions[0].conditions.clone().unwrap();
+    assert_eq!(
+        (&conditions.dependencies[..], conditions.ttl, conditions.fee),
+        (payment.inputs(), Some(7), payment.fee())
+    );
+
+    fixture.write_durably(&[create_admission(&payment, create_expiry(true))]);
+    assert_eq!(fixture.restart().admissions.len(), 0);
+}
+
+#[test]
 fn an_expiry_without_bytes_keeps_its_status_but_is_not_resumed() {
     let mut fixture = Fixture::new();
     let payment = fixture.network.create_payment(0);
@@ -163,6 +188,7 @@ fn an_expiry_without_bytes_keeps_its_status_but_is_not_resumed() {
         admitted_slot: 1,
         status: create_expiry(false),
         bytes: Default::default(),
+        conditions: None,
     })]);
     assert_eq!(fixture.restart().admissions.len(), 0);
     let admission = fixture.database.get_admission(&payment.id()).unwrap();
