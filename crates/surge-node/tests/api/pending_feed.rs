@@ -115,3 +115,34 @@ async fn the_mempool_routes_have_a_transaction_until_a_block_includes_it() {
         json!([{"tx_hash": other.id()}])
     );
 }
+
+#[tokio::test]
+async fn each_subscriber_gets_one_conflict_per_input_although_the_rival_returns() {
+    let mut fixture = Fixture::start().await;
+    let (mint, asset, _) = fixture.create_mint(0, 10);
+    let (rival, burn) = (
+        fixture.network.create_payment(0),
+        fixture.create_burn(&mint),
+    );
+    let filter = json!({"assets": [asset.to_string()]});
+    fixture.admit_transaction(&mint).await;
+    let mut readers = Vec::new();
+    for _ in 0..2 {
+        // Its first events show that the feed has retracted the rival of the previous iteration.
+        let mut reader = subscribe(&fixture, &filter).await;
+        expect_event(&mut reader, "pending", &mint).await;
+        reader.expect_events(&[("baseline", 0)]).await;
+        fixture.admit_transaction(&rival).await;
+        expect_event(&mut reader, "conflict", &mint).await;
+        let mut late_reader = subscribe(&fixture, &filter).await;
+        expect_event(&mut late_reader, "pending", &mint).await;
+        expect_event(&mut late_reader, "conflict", &mint).await;
+        late_reader.expect_events(&[("baseline", 0)]).await;
+        readers.extend([reader, late_reader]);
+        fixture.expire_transaction(&rival);
+    }
+    fixture.admit_transaction(&burn).await;
+    for reader in &mut readers {
+        expect_event(reader, "pending", &burn).await;
+    }
+}

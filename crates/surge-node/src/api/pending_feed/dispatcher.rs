@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use foldhash::HashMap;
 use surge_crypto::Hash28;
-use surge_ledger::TransactionId;
+use surge_ledger::{OutputReference, TransactionId};
 use surge_protocol::mempool::{FeedEvent, FeedTransaction, PendingFeed};
 
 use super::events::{RESET_REASON, SharedEvent};
@@ -28,6 +28,9 @@ struct SubscriberTable {
     subscribers: HashMap<u64, Subscriber>,
     by_term: HashMap<Hash28, Vec<u64>>,
     next_id: u64,
+    /// By pending transaction and input, the greatest id of the subscribers that know its conflict.
+    /// The feed repeats a conflict whenever a rival returns, for those that have joined meanwhile.
+    conflict_receiver_ids: HashMap<TransactionId, HashMap<OutputReference, u64>>,
 }
 
 impl SubscriberTable {
@@ -41,14 +44,31 @@ impl SubscriberTable {
         }
     }
 
-    /// Returns the queues of those that match one of `terms`, or all without `terms`.
-    fn select_queues(&self, terms: Option<&[Hash28]>) -> Vec<Arc<EventQueue>> {
+    /// Records that all current subscribers get `event`. Returns the least id of those for which it is new.
+    fn record_event(&mut self, event: &FeedEvent) -> u64 {
+        match event {
+            FeedEvent::Conflict(pending, conflict) => {
+                let inputs = self.conflict_receiver_ids.entry(pending.transaction.id());
+                let receiver_id = inputs.or_default().insert(conflict.input, self.next_id);
+                receiver_id.map_or(0, |id| id + 1)
+            }
+            FeedEvent::Included(pending, _) | FeedEvent::Retraction(pending, _) => {
+                self.conflict_receiver_ids.remove(&pending.transaction.id());
+                0
+            }
+            FeedEvent::Pending(_) | FeedEvent::Baseline | FeedEvent::Reset => 0,
+        }
+    }
+
+    /// Returns the queues of those from `min_id` on that match one of `terms`, or all without `terms`.
+    fn select_queues(&self, terms: Option<&[Hash28]>, min_id: u64) -> Vec<Arc<EventQueue>> {
         let mut ids: Vec<_> = match terms {
             Some(terms) => (terms.iter().filter_map(|term| self.by_term.get(term)))
                 .flatten()
                 .collect(),
             None => self.subscribers.keys().collect(),
         };
+        ids.retain(|id| **id >= min_id);
         ids.sort_unstable();
         ids.dedup();
         Vec::from_iter((ids.into_iter()).filter_map(|id| self.subscribers[id].queue.upgrade()))
@@ -71,7 +91,7 @@ impl SubscriberTable {
     }
 
     fn close_queues(&mut self, reason: &str) {
-        for queue in std::mem::take(self).select_queues(None) {
+        for queue in std::mem::take(self).select_queues(None, 0) {
             queue.close_queue(reason);
         }
     }
@@ -126,7 +146,8 @@ impl Dispatcher {
             let terms = event
                 .subject()
                 .map(|pending| get_terms(&mut self.terms, pending));
-            let queues = self.table.select_queues(terms);
+            let min_id = self.table.record_event(&event);
+            let queues = self.table.select_queues(terms, min_id);
             if let FeedEvent::Included(pending, _) | FeedEvent::Retraction(pending, _) = &event {
                 self.terms.remove(&pending.transaction.id());
             }
@@ -134,14 +155,24 @@ impl Dispatcher {
         }
         if admits_subscribers {
             self.table.flush_queues(now);
-            for event in feed.list_initial_events() {
+            let initial_events = feed.list_initial_events();
+            for event in &initial_events {
                 let terms = event
                     .subject()
                     .map(|pending| get_terms(&mut self.terms, pending));
-                send_event(self.joining.select_queues(terms), event, tip, true);
+                send_event(
+                    self.joining.select_queues(terms, 0),
+                    event.clone(),
+                    tip,
+                    true,
+                );
             }
             let joined = std::mem::take(&mut self.joining).subscribers;
             self.table.insert_subscribers(joined.into_values());
+            // The earlier subscribers got each of these conflicts when it arose.
+            for event in &initial_events {
+                self.table.record_event(event);
+            }
         }
         self.joining.flush_queues(now);
         self.table.flush_queues(now);
