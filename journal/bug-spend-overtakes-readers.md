@@ -28,4 +28,10 @@ A second reviewer updated an oracle that a held spend read, and the spend expire
 (`a_reader_does_not_delay_a_spend_that_has_a_reference_input`). A held spend can still lose to a later rival that the same keys sign and send to another node.
 With 60 readers of one spend's inputs, the search exceeded its work limit, and 28 of them expired.
 
-**Open.** Such spends still overtake, and so do the later ones of ten chained pairs, whose 20 s run concurrently. A complete fix must order readers in the producer's selection, for which there was no time. `an_urgent_spend_lands_after_the_reader_in_its_batch` is an expected failure.
+## Faults of the search for descendants
+
+A model that read the code found that the search ignored the fee for reference scripts. A spend that was urgent only without that fee did not wait, although producers gave it no priority. It now counts them as admission does (`a_fee_that_is_urgent_only_without_its_reference_script_does_not_end_the_wait_for_a_reader`, which failed before).
+
+## Open
+
+Urgent spends still overtake, and so do the later ones of ten chained pairs, whose 20 s run concurrently. A complete fix must order readers in the producer's selection, for which there was no time. `an_urgent_spend_lands_after_the_reader_in_its_batch` is an expected failure.

@@ -257,7 +257,7 @@ impl Mempool {
         )
     }
 
-    fn count_script_bytes(&self, transaction: &VerifiedTransaction) -> u64 {
+    pub(super) fn count_script_bytes(&self, transaction: &VerifiedTransaction) -> u64 {
         let ledger = &self.views.branch.ledger;
         fees::count_script_bytes(&self.get_parameters().ledger, transaction, |reference| {
             (self.local.get_output(reference)).or_else(|| ledger.get_output(reference))

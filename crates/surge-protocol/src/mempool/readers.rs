@@ -62,8 +62,10 @@ impl Mempool {
         let (mut ids, mut index) = (IndexSet::from([spend.transaction.id()]), 0);
         while let Some(entry) = ids.get_index(index).and_then(|id| self.local.get_entry(id)) {
             let transaction = &entry.transaction;
-            budget.charge_work(transaction.inputs().len() as Work * INPUT_LOOKUP_WORK)?;
-            if fees::is_urgent(&self.get_parameters().ledger, transaction, 0)
+            budget
+                .charge_work(transaction.iter_dependencies().count() as Work * INPUT_LOOKUP_WORK)?;
+            let script_bytes = self.count_script_bytes(transaction);
+            if fees::is_urgent(&self.get_parameters().ledger, transaction, script_bytes)
                 || self.compute_reader_deadline(entry) <= now
                 || !transaction
                     .reference_inputs()

@@ -212,3 +212,31 @@ fn a_reader_does_not_delay_a_spend_that_has_a_reference_input() {
     submit_batch(&mut node, batch.clone());
     assert_eq!(node.get_sealed_ids(), collect_ids(&batch));
 }
+
+#[test]
+fn a_fee_that_is_urgent_only_without_its_reference_script_does_not_end_the_wait_for_a_reader() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let key_hash = surge_crypto::Hash28([1; 28]);
+    let script = surge_ledger::NativeScript::require_any_key(&[key_hash; 300]);
+    let value = surge_ledger::Value::from_coin(60_000_000);
+    let output = surge_ledger::Output::with_attachments(
+        &network.wallet_address,
+        &value,
+        None,
+        Some(&script),
+    )
+    .unwrap();
+    let parent = network
+        .sign_transaction(begin_child(&[&network.create_payment(2)]).add_output(output.clone()));
+    node.add_body(&[&network.create_payment(2), &parent]);
+    let builder =
+        (network.begin_payment(1)).add_input(parent.id().get_output_reference(0), &output);
+    let spend = network.sign_transaction(builder.set_fee_percent(250));
+    let parameters = &network.genesis.parameters.ledger;
+    assert!(spend.fee() >= 3 * parameters.compute_min_fee(spend.size(), 0));
+    let reader = create_script_reader(&network, 0, 1);
+    let answers = submit_batch(&mut node, vec![reader.clone(), spend]);
+    assert!(matches!(answers[..], [Ok(()), Ok(())]), "{answers:?}");
+    assert_eq!(node.get_sealed_ids(), [reader.id()]);
+}
