@@ -32,6 +32,8 @@ With 60 readers of one spend's inputs, the search exceeded its work limit, and 2
 
 A model that read the code found that the search ignored the fee for reference scripts. A spend that was urgent only without that fee did not wait, although producers gave it no priority. It now counts them as admission does (`a_fee_that_is_urgent_only_without_its_reference_script_does_not_end_the_wait_for_a_reader`, which failed before).
 
+Each spend also traversed all its descendants, so a chain took quadratic work and exhausted the limit: 144 of 150 chained spends did not wait. The searches of one release now share their verdicts (`each_spend_of_a_long_chain_waits_for_its_reader`, which failed before). The limit now covers about 1,700 inputs of held spends and their descendants, by calculation.
+
 ## Open
 
 Urgent spends still overtake, and so do the later ones of ten chained pairs, whose 20 s run concurrently. A complete fix must order readers in the producer's selection, for which there was no time. `an_urgent_spend_lands_after_the_reader_in_its_batch` is an expected failure.

@@ -4,9 +4,9 @@
 //! invalidates those readers. Only the client's own earlier readers count, and only for a bounded
 //! time, so no reader can starve a spend.
 
-use indexmap::IndexSet;
+use foldhash::HashMap;
 use surge_consensus::Timestamp;
-use surge_ledger::Work;
+use surge_ledger::{TransactionId, Work};
 
 use super::{
     Mempool, fees,
@@ -15,11 +15,28 @@ use super::{
     pending::{ListedTransactions, WorkExhausted},
     validation::TraversalBudget,
 };
+use crate::ClientKey;
 
 /// Work of the searches for readers in one release. Further spends do not wait.
-pub(super) const READER_SEARCH_WORK: Work = 10_000_000;
+const READER_SEARCH_WORK: Work = 10_000_000;
 /// Work of reading one input from the ledger.
 const INPUT_LOOKUP_WORK: Work = 5_000;
+
+/// The state that the searches of one release share.
+pub(super) struct ReaderSearch {
+    budget: TraversalBudget,
+    /// The results of [`Mempool::can_delay`], so that a chain of spends takes linear time.
+    verdicts: HashMap<(Option<ClientKey>, TransactionId), bool>,
+}
+
+impl Default for ReaderSearch {
+    fn default() -> Self {
+        Self {
+            budget: TraversalBudget(READER_SEARCH_WORK),
+            verdicts: HashMap::default(),
+        }
+    }
+}
 
 impl Mempool {
     /// Returns whether the release of `spend` must wait for an earlier reader of one of its inputs.
@@ -27,14 +44,14 @@ impl Mempool {
         &self,
         now: Timestamp,
         spend: &Entry,
-        budget: &mut TraversalBudget,
+        search: &mut ReaderSearch,
     ) -> bool {
         if spend.client.is_none() || spend.rank.is_urgent {
             return false;
         }
         let inputs = spend.transaction.inputs().iter();
         let mut readers = (inputs.flat_map(|input| self.local.iter_readers(*input)))
-            .take_while(|_| budget.charge_lookups(1).is_ok())
+            .take_while(|_| search.budget.charge_lookups(1).is_ok())
             .filter_map(|id| self.local.get_entry(&id))
             .filter(|reader| reader.client == spend.client && reader.sequence < spend.sequence);
         let may_overtake = readers.any(|reader| {
@@ -42,48 +59,65 @@ impl Mempool {
                 || reader.may_be_overtaken
                 || reader.rank.chain_level < spend.rank.level
         });
-        may_overtake && matches!(self.can_delay(now, spend, budget), Ok(true))
+        may_overtake && matches!(self.can_delay(now, spend, search), Ok(true))
     }
 
-    /// Returns false if `spend` or a descendant is urgent, is near its TTL, or depends on an output
-    /// that strangers can spend meanwhile: a script's output, or a reference input that its client
-    /// does not spend itself.
+    /// Returns whether [`Self::tolerates_delay`] holds for `spend` and all its descendants.
     fn can_delay(
         &self,
         now: Timestamp,
         spend: &Entry,
-        budget: &mut TraversalBudget,
+        ReaderSearch { budget, verdicts }: &mut ReaderSearch,
     ) -> Result<bool, WorkExhausted> {
+        let (client, mut next_entry, mut path) = (spend.client, Some(spend), Vec::new());
+        loop {
+            if let Some(entry) = next_entry.take() {
+                let id = entry.transaction.id();
+                let is_delayable = match verdicts.get(&(client, id)) {
+                    Some(verdict) => *verdict,
+                    None => {
+                        let input_count = entry.transaction.iter_dependencies().count();
+                        budget.charge_work(input_count as Work * INPUT_LOOKUP_WORK)?;
+                        path.push((id, self.local.iter_children(id)));
+                        self.tolerates_delay(now, entry, client)
+                    }
+                };
+                if !is_delayable {
+                    verdicts.extend(path.iter().map(|(id, _)| ((client, *id), false)));
+                    return Ok(false);
+                }
+            }
+            let Some((id, children)) = path.last_mut() else {
+                return Ok(true);
+            };
+            if let Some(child_id) = children.next() {
+                budget.charge_lookups(1)?;
+                next_entry =
+                    (self.local.get_entry(&child_id)).filter(|child| child.stage.is_unselected());
+            } else {
+                verdicts.insert((client, *id), true);
+                path.pop();
+            }
+        }
+    }
+
+    /// Returns false if `entry` is urgent, is near its TTL, or depends on an output that strangers can
+    /// spend meanwhile: a script's output, or a reference input that `client` does not spend itself.
+    fn tolerates_delay(&self, now: Timestamp, entry: &Entry, client: Option<ClientKey>) -> bool {
         let is_spent_by_client = |reference| {
             (self.local.get_spender(reference))
                 .and_then(|id| self.local.get_entry(&id))
-                .is_some_and(|spender| spender.client == spend.client)
+                .is_some_and(|spender| spender.client == client)
         };
-        let (mut ids, mut index) = (IndexSet::from([spend.transaction.id()]), 0);
-        while let Some(entry) = ids.get_index(index).and_then(|id| self.local.get_entry(id)) {
-            let transaction = &entry.transaction;
-            budget
-                .charge_work(transaction.iter_dependencies().count() as Work * INPUT_LOOKUP_WORK)?;
-            let script_bytes = self.count_script_bytes(transaction);
-            if fees::is_urgent(&self.get_parameters().ledger, transaction, script_bytes)
-                || self.compute_reader_deadline(entry) <= now
-                || !transaction
-                    .reference_inputs()
-                    .iter()
-                    .all(is_spent_by_client)
-                || (transaction.inputs().iter()).any(|input| self.is_locked_by_script(input))
-            {
-                return Ok(false);
-            }
-            for child in self.local.iter_children(transaction.id()) {
-                budget.charge_lookups(1)?;
-                if (self.local.get_stage(&child)).is_some_and(Stage::is_unselected) {
-                    ids.insert(child);
-                }
-            }
-            index += 1;
-        }
-        Ok(true)
+        let transaction = &entry.transaction;
+        let script_bytes = self.count_script_bytes(transaction);
+        !fees::is_urgent(&self.get_parameters().ledger, transaction, script_bytes)
+            && now < self.compute_reader_deadline(entry)
+            && transaction
+                .reference_inputs()
+                .iter()
+                .all(is_spent_by_client)
+            && !(transaction.inputs().iter()).any(|input| self.is_locked_by_script(input))
     }
 
     /// Returns whether producers may select `entry` after a later transaction with the same fee level.

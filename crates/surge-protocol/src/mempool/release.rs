@@ -9,8 +9,7 @@ use super::{
     bundler::{BundleClass, StagedTransaction},
     get_next_multiple,
     local::{QueueOrder, Stage},
-    readers::READER_SEARCH_WORK,
-    validation::TraversalBudget,
+    readers::ReaderSearch,
 };
 use crate::Effects;
 
@@ -23,13 +22,13 @@ impl Mempool {
             && self
                 .forwarder
                 .select_targets(effects.now, &self.views, has_stake);
-        let mut reader_budget = TraversalBudget(READER_SEARCH_WORK);
+        let mut reader_search = ReaderSearch::default();
         for order in [QueueOrder::Fee, QueueOrder::Age] {
             let mut path = Vec::new();
             while let Some((entry, rank)) = self.local.peek_queue(order, &mut path) {
                 let transaction = entry.transaction.clone();
                 let id = transaction.id();
-                if self.awaits_reader(effects.now, entry, &mut reader_budget) {
+                if self.awaits_reader(effects.now, entry, &mut reader_search) {
                     let retry_time = get_next_multiple(effects.now, MAINTENANCE_INTERVAL);
                     self.local.mark_overtakable(&id);
                     self.local.set_stage(&id, Stage::Held, retry_time);

@@ -240,3 +240,25 @@ fn a_fee_that_is_urgent_only_without_its_reference_script_does_not_end_the_wait_
     assert!(matches!(answers[..], [Ok(()), Ok(())]), "{answers:?}");
     assert_eq!(node.get_sealed_ids(), [reader.id()]);
 }
+
+#[test]
+fn each_spend_of_a_long_chain_waits_for_its_reader() {
+    const SPEND_COUNT: usize = 150;
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let readers = Vec::from_iter(
+        (0..SPEND_COUNT).map(|index| create_reader(&network, SPEND_COUNT + index, index)),
+    );
+    let mut spends = vec![create_bid(&network, 0, 200)];
+    for (reference, output) in &network.funds[1..SPEND_COUNT] {
+        let builder = begin_child(&[spends.last().unwrap()]).add_input(*reference, output);
+        spends.push(network.sign_transaction(builder.set_fee_percent(200)));
+    }
+    let answers = submit_batch(&mut node, [readers, spends.clone()].concat());
+    assert!(answers.iter().all(Result::is_ok), "{answers:?}");
+    let sealed_ids = node.get_sealed_ids();
+    let sealed_count = (spends.iter())
+        .filter(|spend| sealed_ids.contains(&spend.id()))
+        .count();
+    assert_eq!((sealed_count, sealed_ids.len()), (0, SPEND_COUNT));
+}
