@@ -1,24 +1,28 @@
 # An earlier reset counted toward a later one
 
-**Found by** a tester of the reset's fixes, a model, on node processes. Fixed for a pool that has followed the resumed chain or was stopped for 15 minutes, and otherwise open.
+**Found by** a tester of the reset's fixes, a model, on node processes. Both of its cases are fixed, and a narrower one is open.
 
 **Symptom.** Pools with 60%, 20% and 20% were reset, and the chain resumed. Later, only the first was reset. With the third, it undid a confirmed payment.
 
 **Cause.** A reset vote names no particular reset, and a pool cast such votes in failing rounds until it had a certificate after the round of its command.
 The third pool's clock had been an hour ahead during the first command. A pool that was not started since that command did the same, after any time.
 
-**Fix.** The signing record has two more optional fields.
+**Fix.** The signing record has three more optional fields.
 
 | Field | Rule |
 |---|---|
 | `vote_end_round` | A certificate of a round in which the pool could already sign ends its reset votes too. The round of its start would not do: one boot with a late clock would end them for good |
 | `renewal_round` | A reset expires once the pool has not run for 15 minutes. A running pool renews it, so operators may take days to reach 75% |
+| `reset_certificate` | The certificate of a reset outlasts the next one. The node applies it again, so ordinary diffusion takes it to a pool that missed it, and ends that pool's reset votes |
+
+The expiry alone left the tester's second case failing, because its pool returns within two minutes. The certificate alone would race with the votes when a partition heals in mid-round. So the reset link that follows a reset
+certificate differs from that one's link in its nominee, which is none or the justified block. Nodes agree on it as they do on the source of an ordinary link. Nominating the justified block is what a renewal does, and no validity rule changes.
 
 **Cost.** A pool that is started over 15 minutes after the command, or whose clock was that far behind during it, reports `reset_expired` and needs the command again.
 
-**What stays open.** A pool that is cut off from the resumed chain, or returns within 15 minutes, still counts toward a second reset. The tester's script has that timing in its variant `--offline`, which still fails.
-Such a pool has the same files and inputs as one whose first reset is merely slow. If the pools of the second reset have lost their records, so do they, and no rule tells the two runs apart.
-If they have their records, their votes could differ:
+**What stays open.** A pool that is cut off from the resumed chain, or returns within 15 minutes, still counts toward a second reset whose pools have lost their records. It has the same files and inputs as one whose first reset is merely slow,
+and so have they, so no rule tells the two runs apart. By argument, it also counts if its command came after the first reset's certificate, if it has missed two resets, if the restored justified block is not that certificate's, or under protocol version 1,
+where only the race protects. These designs would cover more of that:
 
 | Design | Why it was not built |
 |---|---|
@@ -27,5 +31,5 @@ If they have their records, their votes could differ:
 | A reset expires at a fixed time, and a second one waits for that | All operators would have to act within that time, and a repeated reset would halt the chain for as long |
 | An expiry below the time that a confirmation takes | That is under a minute, less than the start of a node can take |
 
-**Tests.** In `tests/node/history_reset.rs`: `completed_reset_with_a_clock_that_was_ahead_gives_no_consent_to_a_later_reset` and `reset_expires_while_the_pool_is_stopped_until_the_command_is_repeated`
-failed before. `reset_of_a_pool_that_missed_the_resumption_does_not_count_toward_the_next_reset` is an expected failure.
+**Tests.** In `tests/node/history_reset.rs`, `completed_reset_with_a_clock_that_was_ahead_gives_no_consent_to_a_later_reset`, `reset_expires_while_the_pool_is_stopped_until_the_command_is_repeated` and
+`reset_of_a_pool_that_missed_the_resumption_does_not_count_toward_the_next_reset` failed before. `reset_of_a_pool_that_missed_the_resumption_does_not_count_toward_a_reset_without_records` is an expected failure.

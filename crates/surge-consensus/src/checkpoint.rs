@@ -106,7 +106,7 @@ impl CheckpointLink {
         }
     }
 
-    /// Whether this link is a result of [`Self::create_reset`].
+    /// Whether this link is a result of [`Self::create_reset`], whatever its nominee.
     pub fn is_reset(&self) -> bool {
         self.source == self.target
     }

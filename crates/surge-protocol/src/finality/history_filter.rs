@@ -43,7 +43,11 @@ impl Finality {
     /// Applies a certificate that a reset gave up once its blocks are back, since no peer may have it.
     pub(super) fn restore_lost_certificate(&mut self, effects: &mut Effects, view: &ChainView) {
         let mut certificates = (self.reset.iter()).flat_map(|reset| {
-            (reset.deferred_certificates.iter()).chain(reset.lost_certificate.as_deref())
+            let earlier_reset = (reset.reset_certificate.as_deref())
+                .filter(|certificate| certificate.link.target.round <= reset.round);
+            (earlier_reset.into_iter())
+                .chain(&reset.deferred_certificates)
+                .chain(reset.lost_certificate.as_deref())
         });
         if let Some(lost) = certificates.find(|lost| {
             self.newest_proofs().is_advanced_by(&lost.link)

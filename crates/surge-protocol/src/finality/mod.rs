@@ -308,6 +308,14 @@ impl Finality {
     }
 
     fn write_proofs(&mut self, effects: &mut Effects, proofs: Proofs, records: Vec<Record>) {
+        if let Some(reset) = &mut self.reset
+            && let Some(certificate) = proofs.justified.as_ref()
+            && certificate.link.is_reset()
+            && (reset.reset_certificate.as_ref())
+                .is_none_or(|known| known.link.target.round < certificate.link.target.round)
+        {
+            reset.reset_certificate = Some(Box::new(certificate.clone()));
+        }
         effects.emit(Output::WriteSigningRecord(self.create_record(&proofs)));
         self.unwritten
             .push_back((effects.write_urgently(records), proofs));
@@ -325,6 +333,8 @@ impl Finality {
                 .and_then(|reset| reset.lost_certificate.is_none().then_some(true)),
             vote_end_round: self.reset.as_ref().map(|reset| reset.vote_end_round),
             renewal_round: self.reset.as_ref().and_then(|reset| reset.renewal_round),
+            reset_certificate: (self.reset.as_ref())
+                .and_then(|reset| reset.reset_certificate.clone()),
             reset_votes: (self.reset.as_ref())
                 .and_then(|reset| Some(reset.unknown_votes.as_ref()?.reset_votes.clone())),
         }
@@ -391,6 +401,7 @@ impl Finality {
         }
         self.rewrite_stale_record(effects, view);
         self.resolve_unknown_votes(effects, view);
+        self.restore_lost_certificate(effects, view);
         // A vote is sent only after all earlier writes, so it may share the sync of its source's
         // certificate. It would be wasted if that is about to change the chain or to be superseded.
         let proofs = match self.unwritten.back() {
@@ -426,7 +437,6 @@ impl Finality {
                 self.handle_certificate(effects, view, &certificate.clone());
             }
         }
-        self.restore_lost_certificate(effects, view);
         self.verify_next_certificate(effects, view);
         self.request_older_proof(effects, view);
     }

@@ -52,6 +52,20 @@ impl Proofs {
         (self.justified.as_ref()).is_some_and(|certificate| certificate.link.is_finalizing())
     }
 
+    /// Creates the reset link on `target`, which has the justified block.
+    ///
+    /// If a reset has justified that block, the link differs from that reset's in its nominee. So it
+    /// gets no vote from a pool that has missed that reset's certificate, and still consents to it.
+    pub fn create_reset_link(&self, target: Checkpoint) -> CheckpointLink {
+        let follows_plain_reset = (self.justified.as_ref())
+            .is_some_and(|proof| proof.link.is_reset() && proof.link.nominee.is_none());
+        CheckpointLink {
+            // Protocol version 1, whose checkpoints have no state hash, has no nominees.
+            nominee: (follows_plain_reset && target.state_hash.is_some()).then_some(target.block),
+            ..CheckpointLink::create_reset(target)
+        }
+    }
+
     /// Whether a certificate on `link` would advance `older_finalized`.
     pub fn is_older_proof(&self, link: &CheckpointLink) -> bool {
         let heights = self.older_finalized.height + 1..self.state.finalized.height;

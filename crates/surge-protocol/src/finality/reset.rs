@@ -27,6 +27,8 @@ pub(super) struct Reset {
     pub round: Round,
     /// See [`SigningRecord::lost_certificate`].
     pub lost_certificate: Option<Box<CheckpointCertificate>>,
+    /// See [`SigningRecord::reset_certificate`].
+    pub reset_certificate: Option<Box<CheckpointCertificate>>,
     /// The stored certificates from before the reset that take effect once their targets are executed.
     pub deferred_certificates: Vec<CheckpointCertificate>,
     /// The earlier of `round` and the round in which the process started.
@@ -67,6 +69,7 @@ impl Reset {
             vote_end_round: record.vote_end_round.unwrap_or(round),
             renewal_round: is_pool.then(|| record.renewal_round.unwrap_or(round)),
             lost_certificate: record.find_source_bound().cloned().map(Box::new),
+            reset_certificate: record.reset_certificate.clone(),
             deferred_certificates,
             is_pending: true,
             old_targets: BTreeSet::new(),

@@ -135,6 +135,7 @@ impl Rounds {
             let lacks_nomination =
                 (state.nomination).is_some_and(|(round, _)| round < state.justified.round);
             self.contested_link = Some(ordinary_link)
+                .filter(|link| !link.is_reset())
                 .filter(|link| link.nominee.is_some() && (is_in_cool_down || lacks_nomination));
             self.open_link = Some((link, pool_id));
             let subject = VoteSubject::Checkpoint(link);
@@ -148,7 +149,7 @@ impl Rounds {
                 .is_some_and(|reset_round| round <= reset_round + 2)
                 && let Some(block) = view.get_block(link.source.height)
             {
-                let reset = CheckpointLink::create_reset(Checkpoint::from_block(block, round));
+                let reset = proofs.create_reset_link(Checkpoint::from_block(block, round));
                 if let Some(committee) = get_committee(view, &reset) {
                     votes.open_subject(
                         effects,
@@ -326,7 +327,7 @@ impl Rounds {
         if self.is_reset_vote_due {
             let block = view.get_block(link.source.height)?;
             let checkpoint = Checkpoint::from_block(block, round);
-            return Some((CheckpointLink::create_reset(checkpoint), false));
+            return Some((proofs.create_reset_link(checkpoint), false));
         }
         // An adversary that withholds its blocks halves the chain's growth, so a cool-down of fixed
         // duration would permit several reversals within `security_parameter` blocks.

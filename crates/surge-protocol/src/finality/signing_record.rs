@@ -43,6 +43,10 @@ pub struct SigningRecord {
     /// The pool's reset votes while `has_vote_limit` is set. A certificate on one of them ends the limit.
     #[n(7)]
     pub reset_votes: Option<ResetVotes>,
+    /// The newest certificate on a reset link. It outlasts a later reset, in which it ends the reset
+    /// votes of the pools that missed it.
+    #[n(8)]
+    pub reset_certificate: Option<Box<CheckpointCertificate>>,
 }
 
 impl SigningRecord {
@@ -61,6 +65,7 @@ impl SigningRecord {
             vote_end_round: self.vote_end_round.filter(|_| loss_round.is_none()),
             renewal_round: self.renewal_round.filter(|_| loss_round.is_none()),
             reset_votes: self.reset_votes.take().filter(|_| loss_round.is_none()),
+            reset_certificate: self.reset_certificate.take(),
             ..Self::default()
         };
     }

@@ -37,7 +37,8 @@ impl ResetVotes {
         let round = link.target.round;
         self.ranges.iter().any(|&(first_round, last)| {
             (first_round..=last.round).contains(&round)
-                && *link == CheckpointLink::create_reset(Checkpoint { round, ..last })
+                && link.is_reset()
+                && link.target == (Checkpoint { round, ..last })
         })
     }
 }

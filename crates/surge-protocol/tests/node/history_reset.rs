@@ -582,30 +582,100 @@ fn pool_with_an_expired_reset_votes_on_the_resumed_chain() {
     );
 }
 
+/// Completes the reset of a stopped pool, and confirms a new block. The pool then loses its disk, and
+/// is reset again.
+fn resume_and_reset_again(harness: &mut Harness, keeps_record: bool) {
+    assert!(has_reset_vote_after_downtime(harness, 0));
+    certify_last_vote(harness);
+    let fork = harness.create_fork(&harness.get_tip(), 3);
+    harness.announce_tip(&fork[2]);
+    harness.finalize_block(&fork[0]);
+    assert_eq!(harness.view.confirmed.hash, fork[0].hash);
+    let round = run_until_next_round(harness);
+    harness.disk = Default::default();
+    if !keeps_record {
+        harness.signing_record = SigningRecord::default();
+    }
+    harness.signing_record.reset_history(Some(round));
+}
+
+/// Starts both pools at the same time, and asserts that no link has the votes of both.
+fn assert_disjoint_reset_votes(absent: &mut Harness, resumed: &mut Harness) {
+    absent.now = resumed.now;
+    assert!(has_reset_vote_after_downtime(resumed, 0));
+    assert!(has_reset_vote_after_downtime(absent, 0));
+    assert!(
+        (absent.voted_links.iter()).all(|link| !resumed.voted_links.contains(link)),
+        "the votes of two resets combine"
+    );
+}
+
+#[test]
+fn reset_of_a_pool_that_missed_the_resumption_does_not_count_toward_the_next_reset() {
+    for earlier_reset_count in 0..2 {
+        let [mut absent, mut resumed] = [true; 2].map(reset_stopped_pool);
+        for _ in 0..earlier_reset_count {
+            resume_and_reset_again(&mut absent, true);
+            resume_and_reset_again(&mut resumed, true);
+        }
+        resume_and_reset_again(&mut resumed, true);
+        assert_disjoint_reset_votes(&mut absent, &mut resumed);
+
+        absent.send_message(create_status(resumed.disk.justified.clone()));
+        absent.voted_links.clear();
+        absent.run_rounds(4);
+        assert!(!absent.voted_links.is_empty());
+        assert!(!absent.voted_links.iter().any(CheckpointLink::is_reset));
+    }
+}
+
+#[test]
+fn pools_with_and_without_a_record_agree_on_the_link_of_a_second_reset() {
+    let mut pools = [true, false].map(|keeps_record| {
+        let mut harness = reset_stopped_pool(true);
+        resume_and_reset_again(&mut harness, keeps_record);
+        assert!(has_reset_vote_after_downtime(&mut harness, 0));
+        harness
+    });
+    let status = create_status(pools[0].disk.justified.clone());
+    let [first, second] = pools.each_mut().map(|harness| {
+        harness.send_message(status.clone());
+        harness.run_rounds(2);
+        let link = *harness.voted_links.last().unwrap();
+        assert!(link.is_reset());
+        assert!(certify_last_vote(harness).is_finalizing());
+        link
+    });
+    assert_eq!(first, second);
+}
+
+#[test]
+fn node_that_was_not_reset_collects_the_votes_of_a_second_reset() {
+    let (mut harness, blocks) = create_confirmed_chain();
+    for nominee in [None, Some(blocks[2].hash)] {
+        for _ in 0..2 {
+            let round = run_until_next_round(&mut harness);
+            let link = CheckpointLink {
+                nominee,
+                ..CheckpointLink::create_reset(Checkpoint::from_block(&blocks[2], round))
+            };
+            harness.send_checkpoint_vote(0, link);
+            harness.send_checkpoint_vote(1, link);
+        }
+        let link = harness.disk.justified.as_ref().unwrap().link;
+        assert_eq!((link.is_reset(), link.nominee), (true, nominee));
+    }
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic(expected = "the votes of two resets combine")]
-    fn reset_of_a_pool_that_missed_the_resumption_does_not_count_toward_the_next_reset() {
+    fn reset_of_a_pool_that_missed_the_resumption_does_not_count_toward_a_reset_without_records() {
         let [mut absent, mut resumed] = [true; 2].map(reset_stopped_pool);
-        assert!(has_reset_vote_after_downtime(&mut resumed, 0));
-        certify_last_vote(&mut resumed);
-        let fork = resumed.create_fork(&resumed.get_tip(), 3);
-        resumed.announce_tip(&fork[2]);
-        resumed.finalize_block(&fork[0]);
-        assert_eq!(resumed.view.confirmed.hash, fork[0].hash);
-
-        let round = run_until_next_round(&mut resumed);
-        resumed.disk = Default::default();
-        resumed.signing_record.reset_history(Some(round));
-        absent.now = resumed.now;
-        assert!(has_reset_vote_after_downtime(&mut resumed, 0));
-        has_reset_vote_after_downtime(&mut absent, 0);
-        assert!(
-            (absent.voted_links.iter()).all(|link| !resumed.voted_links.contains(link)),
-            "the votes of two resets combine"
-        );
+        resume_and_reset_again(&mut resumed, false);
+        assert_disjoint_reset_votes(&mut absent, &mut resumed);
     }
 
     #[test]
