@@ -39,3 +39,16 @@ reset link again, and a peer can replay its certificate. That is the [repeated p
 although all stake was reset and online. The vote was only in memory. The record now has the pool's reset votes, as up to 32 ranges of rounds, and is synced before each vote is sent.
 The last vote alone would not do, because a pool that is cut off votes again before the certificate reaches it. One range would cover rounds that a step of the clock skipped.
 `certificate_of_a_reset_vote_from_before_a_restart_ends_the_limit` failed before.
+
+**The replay stays open.** Its expected failure and `certificate_of_an_own_reset_vote_ends_the_limit_across_restarts` give the pool the same files, clock and certificate, and need opposite votes.
+A checkpoint vote is deterministic, so only a quorum's signature on something random from this pool tells the runs apart. Today that is a descendant of its own block.
+
+| Attempt | Result |
+|---|---|
+| Accept only the second proof of the table | Built. It ends the replay, but pools that all lost their records then justify no block: three pools on node processes certified the reset link and confirmed nothing in 100 s |
+| Go on with reset votes, on deep blocks, until an own block is justified | Not built. The quorum would wait for a block of each small pool, and their votes would count toward a later reset in the meantime, which is the first regression above |
+| Have a quorum sign each pool's nonce | Not built. It would work, but needs a new kind of vote |
+
+The stored votes let a replayed certificate arrive later than the vote's round. They add no round that the pool's clock did not show.
+
+**A relay** that was reset without a record keeps `has_vote_limit`, and has the limit if it becomes a pool. That is left as it is: the same record may be that of a pool that ran without its pool keys for a while.
