@@ -159,6 +159,7 @@ fn peer_and_mempool_messages_match_the_schema() {
         vec![
             ClockMessage::Query,
             ClockMessage::Report(Timestamp(u64::MAX)),
+            ClockMessage::SuspectReport(Timestamp(u64::MAX)),
         ],
         Message::from,
     );

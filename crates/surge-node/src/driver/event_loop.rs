@@ -14,7 +14,7 @@ use surge_crypto::codec;
 use surge_protocol::{
     Event, InputQueue, Job, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority,
     Problem, Record, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, chain::ChainMessage,
-    compute_tick_pause, finality::SigningRecord,
+    clock::ClockMessage, compute_tick_pause, finality::SigningRecord,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -296,6 +296,10 @@ impl<'a> EventLoop<'a> {
         match codec::decode::<Message>(bytes) {
             Ok(message) => {
                 self.count_message("received", &message, bytes.len());
+                // After a pause, the query can precede the tick, and its answer must reflect the step.
+                if matches!(message, Message::Clock(ClockMessage::Query)) {
+                    self.handle_event(Event::WallClock(clock::get_time()));
+                }
                 self.handle_event(Event::Message { peer, message });
             }
             Err(error) => self.close_connection(peer, format!("undecodable message: {error}")),

@@ -34,17 +34,23 @@ const MAX_SLOWDOWN_US: i128 = 45_000_000;
 
 /// Measures a peer's wall clock. A report omits a step that its sender has not accepted, so nodes
 /// with one faulty time server do not confirm each other's step.
-#[derive(Clone, Debug, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub enum ClockMessage {
     #[n(0)]
     Query,
     #[n(1)]
     Report(#[n(0)] Timestamp),
+    /// Replaces [`Self::Report`] while its sender suspects that the reported time is late.
+    #[n(2)]
+    SuspectReport(#[n(0)] Timestamp),
 }
 
 impl VersionedMessage for ClockMessage {
     fn get_min_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V2
+        match self {
+            Self::Query | Self::Report(_) => ProtocolVersion::V2,
+            Self::SuspectReport(_) => ProtocolVersion::V4,
+        }
     }
 }
 
@@ -56,6 +62,8 @@ struct PeerClock {
     offset_range_us: Option<RangeInclusive<i128>>,
     /// The monotonic time of the query that `offset_range_us` answers.
     answered_query_time: Timestamp,
+    /// Whether that answer was a [`ClockMessage::SuspectReport`].
+    is_suspect: bool,
     report_allowance: TokenBucket,
     /// A query above the rate limit is answered later, because a peer never repeats one.
     is_report_due: bool,
@@ -68,11 +76,24 @@ impl PeerClock {
         peer: PeerId,
         monotonic_time: Timestamp,
         reported_time: Timestamp,
+        is_suspect: bool,
     ) {
         if self.is_report_due && self.report_allowance.try_take(monotonic_time, 1) {
             self.is_report_due = false;
-            effects.send(peer, Priority::Control, ClockMessage::Report(reported_time));
+            let report = match is_suspect && can_report_suspicion(effects, peer) {
+                true => ClockMessage::SuspectReport(reported_time),
+                false => ClockMessage::Report(reported_time),
+            };
+            effects.send(peer, Priority::Control, report);
         }
+    }
+
+    /// Returns whether the answer to a query since `min_query_time` rules out an offset above
+    /// `max_offset_us`.
+    fn is_refuting(&self, min_query_time: Timestamp, max_offset_us: i128) -> bool {
+        !self.is_suspect
+            && self.answered_query_time >= min_query_time
+            && (self.offset_range_us.as_ref()).is_some_and(|range| *range.end() <= max_offset_us)
     }
 }
 
@@ -175,6 +196,7 @@ impl Clock {
             queried_at: Some(self.monotonic_time),
             offset_range_us: None,
             answered_query_time: Timestamp::default(),
+            is_suspect: false,
             report_allowance: TokenBucket::new(REPORTS_PER_S, BURST_REPORT_COUNT),
             is_report_due: false,
         };
@@ -191,18 +213,20 @@ impl Clock {
         match message {
             ClockMessage::Query => {
                 let reported_time = self.apply_offset(self.accepted_offset_us);
+                let (now, is_suspect) = (self.monotonic_time, self.is_time_suspect());
                 if let Some(clock) = self.peers.get_mut(&peer) {
                     clock.is_report_due = true;
-                    clock.send_due_report(effects, peer, self.monotonic_time, reported_time);
+                    clock.send_due_report(effects, peer, now, reported_time, is_suspect);
                 }
             }
-            ClockMessage::Report(time) => {
+            ClockMessage::Report(time) | ClockMessage::SuspectReport(time) => {
                 if let Some(clock) = self.peers.get_mut(&peer)
                     && let Some(queried_at) = clock.queried_at.take()
                 {
                     let min_offset_us = subtract_times(time, self.monotonic_time);
                     clock.offset_range_us = Some(min_offset_us..=subtract_times(time, queried_at));
                     clock.answered_query_time = queried_at;
+                    clock.is_suspect = matches!(message, ClockMessage::SuspectReport(_));
                     self.have_reports_changed = true;
                 }
             }
@@ -230,8 +254,9 @@ impl Clock {
         };
         let now = self.monotonic_time;
         let reported_time = self.apply_offset(self.accepted_offset_us);
+        let is_suspect = self.is_time_suspect();
         for (&peer, clock) in &mut self.peers {
-            clock.send_due_report(effects, peer, now, reported_time);
+            clock.send_due_report(effects, peer, now, reported_time, is_suspect);
         }
         if self.query_at <= now {
             self.query_at = now + QUERY_INTERVAL;
@@ -248,7 +273,7 @@ impl Clock {
         if std::mem::take(&mut self.have_reports_changed) {
             self.leading_offset_us = self.find_leading_offset_us(get_weight);
         }
-        self.unrefuted_step = self.measure_unrefuted_step(get_weight);
+        self.unrefuted_step = self.measure_unrefuted_step(effects, get_weight);
         let comparison = self.compare_clocks(effects, get_weight);
         // Stake alone does not suffice, because a large pool can connect to every node.
         self.is_outvoted = !comparison.has_sampled_support
@@ -351,24 +376,30 @@ impl Clock {
         })
     }
 
+    /// Returns whether the reported time may be late. It never depends on a peer's suspicion, because
+    /// two nodes would otherwise sustain each other's.
+    fn is_time_suspect(&self) -> bool {
+        self.wall_offset_us > self.accepted_offset_us
+    }
+
     /// Returns the size of an unaccepted forward step, which may be a pause that monotonic time omits.
-    /// It is zero if most of the stake that has answered a query since the step has the accepted time
-    /// or an earlier one.
-    fn measure_unrefuted_step(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> Duration {
+    /// It is zero if most of the peers' stake has reported the accepted time or an earlier one since
+    /// the step. A peer that shared the pause has that time too, so it must be able to report that.
+    fn measure_unrefuted_step(
+        &self,
+        effects: &Effects,
+        get_weight: impl Fn(PeerId) -> PeerWeight,
+    ) -> Duration {
         let Ok(step_us @ 1..) = u64::try_from(self.wall_offset_us - self.accepted_offset_us) else {
             return Duration::ZERO;
         };
-        let signed_stakes = self.peers.iter().filter_map(|(&peer, clock)| {
-            let range = clock.offset_range_us.as_ref()?;
-            let is_refuting = *range.end() <= self.accepted_offset_us + MAX_OFFSET_US;
-            let stake = i128::from(get_weight(peer).stake);
-            (clock.answered_query_time >= self.forward_step_time).then_some(if is_refuting {
-                stake
-            } else {
-                -stake
-            })
+        let max_offset_us = self.accepted_offset_us + MAX_OFFSET_US;
+        let votes = self.peers.iter().map(|(&peer, clock)| {
+            let is_refuting = can_report_suspicion(effects, peer)
+                && clock.is_refuting(self.forward_step_time, max_offset_us);
+            (is_refuting, get_weight(peer).stake)
         });
-        match signed_stakes.sum::<i128>() > 0 {
+        match has_majority(votes) {
             true => Duration::ZERO,
             false => Duration::from_micros(step_us),
         }
@@ -441,6 +472,20 @@ impl Clock {
         let time_us = i128::from(self.monotonic_time.0) + offset_us;
         Timestamp(time_us.clamp(0, u64::MAX.into()) as u64)
     }
+}
+
+fn can_report_suspicion(effects: &Effects, peer: PeerId) -> bool {
+    let report = ClockMessage::SuspectReport(Timestamp::default());
+    effects.get_peer_version(peer) >= report.get_min_version()
+}
+
+/// Returns whether the `votes` that are `true` have over half of the total weight.
+fn has_majority(votes: impl Iterator<Item = (bool, Coin)>) -> bool {
+    let signed_weights = votes.map(|(is_in_favor, weight)| match is_in_favor {
+        true => i128::from(weight),
+        false => -i128::from(weight),
+    });
+    signed_weights.sum::<i128>() > 0
 }
 
 fn subtract_times(minuend: Timestamp, subtrahend: Timestamp) -> i128 {

@@ -183,9 +183,13 @@ fn step_is_reported_to_peers_only_once_it_has_lasted_as_long_as_its_size() {
         let (clock, effects) = (&mut fixture.clock, &mut fixture.effects);
         clock.handle_message(effects, PeerId(0), ClockMessage::Query);
         let expected = shift_time(fixture.true_time, expected_offset_ms);
+        let expected_report = match expected_offset_ms {
+            0 => ClockMessage::SuspectReport(expected),
+            _ => ClockMessage::Report(expected),
+        };
         assert!(matches!(
             std::iter::from_fn(|| effects.poll_output()).last(),
-            Some(Output::Send { message: crate::Message::Clock(ClockMessage::Report(time)), .. }) if time == expected
+            Some(Output::Send { message: crate::Message::Clock(report), .. }) if report == expected_report
         ));
     }
 }
@@ -370,6 +374,17 @@ fn queries_of_one_peer_have_a_rate_limit_and_the_last_one_is_answered() {
         clock.advance_time(fixture.true_time + Duration::from_secs(time_s));
         clock.handle_tick(effects, None, None, |_| fixture.peers[0].0);
         assert_eq!(count_reports(effects), expected_count);
+    }
+}
+
+#[test]
+fn report_of_a_version_that_omits_steps_does_not_refute_a_forward_step() {
+    for (version, expected_lag_s) in [(ProtocolVersion::V3, 40), (ProtocolVersion::V4, 0)] {
+        let mut fixture = Fixture::new(0, &[(70, true, 0)]);
+        fixture.effects.peer_versions.insert(PeerId(0), version);
+        fixture.run_for(5, 0);
+        fixture.run_for(5, 40_000);
+        assert_eq!(fixture.clock.unrefuted_step.as_secs(), expected_lag_s);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use surge_consensus::ChainRule;
-use surge_protocol::{ChainPoint, Event, Message, Problem, clock::ClockMessage};
+use surge_protocol::{ChainPoint, Event, Message, PeerId, Problem, clock::ClockMessage};
 
 use crate::{
     confirmation::create_proof,
@@ -162,23 +162,52 @@ fn forward_step_ages_the_evidence_until_a_later_report_refutes_it() {
     }
 }
 
+/// Returns the answer of the node of `harness` to a query of its clock.
+fn query_clock(harness: &mut Harness) -> ClockMessage {
+    harness.clock_messages.clear();
+    harness.send_message(ClockMessage::Query);
+    harness.clock_messages.pop().unwrap()
+}
+
+#[test]
+fn pause_that_the_peers_share_ages_the_evidence() {
+    for is_peer_paused in [false, true] {
+        let [mut harness, mut peer] = [(); 2].map(|()| create_node_with_evidence());
+        harness.handle_event(Event::WallClock(harness.now + STEP));
+        if is_peer_paused {
+            peer.handle_event(Event::WallClock(peer.now + STEP));
+        }
+        harness.run_for_ms(50);
+        // The peer answers before its next tick.
+        peer.now = harness.now;
+        harness.send_message(query_clock(&mut peer));
+        harness.run_for_ms(50);
+        assert_eq!(harness.readiness.check_absence().is_err(), is_peer_paused);
+    }
+}
+
+#[test]
+fn minority_of_the_connected_stake_does_not_refute_a_pause() {
+    let mut harness = create_node_with_evidence();
+    let peer = PeerId(100);
+    harness.join_mesh(peer, 1);
+    let send_report = |harness: &mut Harness| {
+        let message = ClockMessage::Report(harness.now).into();
+        harness.handle_event(Event::Message { peer, message });
+    };
+    send_report(&mut harness);
+    harness.handle_event(Event::WallClock(harness.now + STEP));
+    harness.run_for_ms(50);
+    send_report(&mut harness);
+    harness.run_for_ms(50);
+    assert_eq!(
+        harness.readiness.check_absence(),
+        Err(Problem::NoMajorityEvidence)
+    );
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "evidence from before the pause counts")]
-    fn pause_that_the_peers_share_ages_the_evidence() {
-        let mut harness = create_node_with_evidence();
-        harness.handle_event(Event::WallClock(harness.now + STEP));
-        harness.run_for_ms(50);
-        // The peer's report omits the step, because the peer has not accepted it either.
-        harness.send_message(ClockMessage::Report(harness.now));
-        harness.run_for_ms(50);
-        assert!(
-            harness.readiness.check_absence().is_err(),
-            "evidence from before the pause counts"
-        );
-    }
 
     #[test]
     #[should_panic(expected = "the gateway takes the genesis as evidence")]

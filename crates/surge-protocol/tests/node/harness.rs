@@ -8,6 +8,7 @@ use surge_ledger::Slot;
 use surge_protocol::{
     ChainPoint,
     chain::ChainMessage,
+    clock::ClockMessage,
     diffusion::Diffusion,
     endorsement::EndorsementMessage,
     finality::{FinalityMessage, SigningRecord},
@@ -30,6 +31,8 @@ pub struct Harness {
     pub votes: Vec<(AnnouncementId, Timestamp)>,
     /// The chain messages that the node sent and the scripted peer did not answer.
     pub chain_messages: Vec<(PeerId, ChainMessage)>,
+    /// The clock messages that the node sent. The scripted peer answers none.
+    pub clock_messages: Vec<ClockMessage>,
     pub job_names: Vec<&'static str>,
     /// If set, it receives the `validate_eb` jobs, which then do not run.
     pub held_validations: Option<Vec<surge_protocol::Job>>,
@@ -149,6 +152,7 @@ impl Harness {
             branch_length: 0,
             votes: Vec::new(),
             chain_messages: Vec::new(),
+            clock_messages: Vec::new(),
             job_names: Vec::new(),
             held_validations: None,
             last_signed_slot: None,
@@ -515,6 +519,10 @@ impl Harness {
                 peer,
                 ..
             } => self.chain_messages.push((peer, message)),
+            Output::Send {
+                message: Message::Clock(message),
+                ..
+            } => self.clock_messages.push(message),
             Output::Send {
                 message:
                     Message::Sync(SyncMessage::GetOutcomes {
