@@ -10,8 +10,12 @@
 
 A reviewing tester, a model, showed on node processes that the first fix ended when those peers disconnected. The node now retains the refutation until it restarts.
 
-**Open.** The same tester put the node behind a relay whose clock was equally late. No message passes a refutation on, and there was no time to add one. `genesis_is_no_evidence_behind_an_equally_late_relay_that_has_refuted_it` is an expected failure.
+The same tester put the node behind a relay whose clock was equally late. A node whose own clock does not refute the genesis now sends `GenesisRefuted` once to each peer, which forwards it in turn.
+Requiring a peer's `Live` instead would deadlock a launch, because each node would wait for another.
 
-**Cost.** Any peer can keep a node from being ready until the first votes of a new chain.
+**Limit.** A relay before wire version 5 forwards nothing. Late nodes of which none has reached a correct one [cannot tell that from a launch](bug-lost-record-and-clock-step.md).
 
-**Test.** `genesis_is_no_evidence_once_any_peer_reports_a_later_time_or_round` in `surge-protocol` failed before each fix.
+**Cost.** Any peer can keep the nodes of a new chain from being ready until its first votes. They sign and admit meanwhile.
+
+**Tests.** `genesis_is_no_evidence_once_any_peer_reports_a_later_time_or_round` in `surge-protocol` failed before the first two fixes, and
+`genesis_is_no_evidence_behind_an_equally_late_relay_that_has_refuted_it` before the third.

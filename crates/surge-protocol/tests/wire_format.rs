@@ -210,6 +210,7 @@ fn chain_and_endorsement_messages_match_the_schema() {
             ChainMessage::Tip((&headers[0]).into()),
             ChainMessage::GetTip,
             ChainMessage::Live,
+            ChainMessage::GenesisRefuted,
             ChainMessage::GetHeaders {
                 from_height: 1,
                 target: headers[0].hash(),

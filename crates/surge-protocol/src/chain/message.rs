@@ -2,6 +2,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{BlockHash, Header, Height};
+use surge_ledger::ProtocolVersion;
 
 use crate::ChainPoint;
 
@@ -36,6 +37,16 @@ pub enum ChainMessage {
     /// The sender is ready. Only software of protocol version 1 relies on that claim.
     #[n(5)]
     Live,
+    /// The genesis is recent by the sender's clock, but some node has claimed a later time.
+    #[n(6)]
+    GenesisRefuted,
 }
 
-impl crate::VersionedMessage for ChainMessage {}
+impl crate::VersionedMessage for ChainMessage {
+    fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::GenesisRefuted => ProtocolVersion::V4,
+            _ => ProtocolVersion::V1,
+        }
+    }
+}

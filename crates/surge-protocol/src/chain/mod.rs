@@ -221,7 +221,7 @@ impl Chain {
                 self.header_sync.handle_header(effects, tree, peer, header)
             }
             ChainMessage::Tip(tip) => self.header_sync.handle_tip(effects, tree, peer, tip),
-            ChainMessage::Live => {}
+            ChainMessage::Live | ChainMessage::GenesisRefuted => {}
             ChainMessage::GetTip => {
                 if self.header_server.admit_tip_request(effects.now, peer) {
                     effects.send(peer, Priority::Vote, self.create_tip_message());

@@ -253,6 +253,7 @@ impl Node {
             Message::Peers(message) => self.peers.handle_message(effects, peer, message),
             _ if !self.peers.is_active(peer) => {}
             Message::Clock(message) => self.clock.handle_message(effects, peer, message),
+            Message::Chain(ChainMessage::GenesisRefuted) => self.sync.refute_genesis(effects),
             Message::Chain(message) => {
                 if let ChainMessage::Header(header) = &message {
                     self.endorsement.answer_header(effects, peer, header);

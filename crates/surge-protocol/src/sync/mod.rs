@@ -85,7 +85,8 @@ pub(crate) struct Synchronizer {
     peers: BTreeMap<PeerId, Peer>,
     status: SyncStatus,
     evidence_age: EvidenceAge,
-    /// Whether any peer since the start has claimed a time at which the genesis is no evidence.
+    /// Whether any peer since the start has claimed a time at which the genesis is no evidence, or has
+    /// forwarded such a claim.
     is_genesis_refuted: bool,
     pub snapshot: SnapshotSync,
     pub backfill: Backfill,
@@ -121,6 +122,7 @@ impl Synchronizer {
             outcome_allowance: outcomes::create_allowance(),
         };
         self.peers.insert(peer, state);
+        self.forward_refutation(effects, peer);
         announce_readiness(effects, peer);
     }
 
@@ -172,7 +174,7 @@ impl Synchronizer {
     /// evidence starts its monotonic age, so it must precede any suspension.
     pub fn check_evidence(
         &mut self,
-        effects: &Effects,
+        effects: &mut Effects,
         finality: &Finality,
         clock: &Clock,
     ) -> bool {
@@ -183,17 +185,37 @@ impl Synchronizer {
             // No pool has signed the genesis, and its stake may not cover any peer. It is recent only
             // by the local clock, so the claim of one peer refutes it.
             let is_genesis = time == self.evidence_age.genesis_time;
-            self.is_genesis_refuted |= is_genesis
+            if is_genesis
                 && (clock.find_latest_peer_time()).max(finality.find_newest_claimed_time())
-                    >= Some(time + lifetime);
+                    >= Some(time + lifetime)
+            {
+                self.refute_genesis(effects);
+            }
             age + clock.get_suspected_lag() < lifetime && !(is_genesis && self.is_genesis_refuted)
         })
+    }
+
+    /// Stops counting the genesis as evidence, and tells each peer once.
+    pub fn refute_genesis(&mut self, effects: &mut Effects) {
+        if !std::mem::replace(&mut self.is_genesis_refuted, true) {
+            for &peer in self.peers.keys() {
+                self.forward_refutation(effects, peer);
+            }
+        }
+    }
+
+    /// Sends nothing once the reports of this node's clock refute the genesis.
+    fn forward_refutation(&self, effects: &mut Effects, peer: PeerId) {
+        let expiry_time = self.evidence_age.genesis_time + effects.limits.sync.evidence_lifetime;
+        if self.is_genesis_refuted && effects.now < expiry_time {
+            effects.send(peer, Priority::Control, ChainMessage::GenesisRefuted);
+        }
     }
 
     /// `has_overdue_eb` tells whether an old certified EB awaits validation.
     pub fn update_status(
         &mut self,
-        effects: &Effects,
+        effects: &mut Effects,
         chain: &Chain,
         finality: &Finality,
         clock: &Clock,

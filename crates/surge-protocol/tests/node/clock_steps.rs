@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use surge_consensus::ChainRule;
-use surge_protocol::{ChainPoint, Event, Message, PeerId, Problem, clock::ClockMessage};
+use surge_ledger::ProtocolVersion;
+use surge_protocol::{
+    ChainPoint, Event, Message, PeerId, Problem, VersionedMessage, chain::ChainMessage,
+    clock::ClockMessage,
+};
 
 use crate::{
     confirmation::create_proof,
@@ -206,35 +210,62 @@ fn minority_of_the_connected_stake_does_not_refute_a_pause() {
     );
 }
 
+#[test]
+fn genesis_is_no_evidence_behind_an_equally_late_relay_that_has_refuted_it() {
+    let [mut relay, mut gateway] = [(); 2].map(|()| Harness::new(ChainRule::Pipelined));
+    let true_time = relay.network.config.get_round_start(100);
+    for harness in [&mut relay, &mut gateway] {
+        harness.now = true_time - Duration::from_secs(86_400);
+        harness.restart_node(false, ChainPoint::from(&*harness.get_tip()));
+    }
+    relay.chain_messages.clear();
+    relay.send_message(ClockMessage::Report(true_time));
+    gateway.send_message(ClockMessage::Report(relay.now));
+    relay.run_for_ms(60_000);
+    assert_eq!(
+        relay.readiness.check_absence(),
+        Err(Problem::NoMajorityEvidence)
+    );
+    for (_, message) in relay.chain_messages.drain(..) {
+        gateway.send_message(message);
+    }
+    gateway.run_for_ms(60_000);
+    assert!(
+        gateway.readiness.check_absence().is_err(),
+        "the gateway takes the genesis as evidence"
+    );
+}
+
+#[test]
+fn refutation_of_the_genesis_reaches_each_upgraded_peer_once_and_ends_with_the_first_votes() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    for _ in 0..3 {
+        harness.send_message(ChainMessage::GenesisRefuted);
+    }
+    let later_peer = harness.connect_stakeless_peer(9);
+    harness.run_for_ms(100);
+    assert_eq!(
+        harness.readiness.check_absence(),
+        Err(Problem::NoMajorityEvidence)
+    );
+    let refutations = (harness.chain_messages.iter())
+        .filter(|(_, message)| matches!(message, ChainMessage::GenesisRefuted));
+    assert_eq!(
+        Vec::from_iter(refutations.map(|(peer, _)| *peer)),
+        [harness.peer, later_peer]
+    );
+    assert_eq!(
+        ChainMessage::GenesisRefuted.get_min_version(),
+        ProtocolVersion::V4
+    );
+
+    harness.run_rounds(2);
+    harness.finalize_block(&harness.get_tip());
+    assert_eq!(harness.readiness.check_absence(), Ok(()));
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "the gateway takes the genesis as evidence")]
-    fn genesis_is_no_evidence_behind_an_equally_late_relay_that_has_refuted_it() {
-        let [mut relay, mut gateway] = [(); 2].map(|()| Harness::new(ChainRule::Pipelined));
-        let true_time = relay.network.config.get_round_start(100);
-        for harness in [&mut relay, &mut gateway] {
-            harness.now = true_time - Duration::from_secs(86_400);
-            harness.restart_node(false, ChainPoint::from(&*harness.get_tip()));
-        }
-        relay.chain_messages.clear();
-        relay.send_message(ClockMessage::Report(true_time));
-        gateway.send_message(ClockMessage::Report(relay.now));
-        relay.run_for_ms(60_000);
-        assert_eq!(
-            relay.readiness.check_absence(),
-            Err(Problem::NoMajorityEvidence)
-        );
-        for (_, message) in relay.chain_messages.drain(..) {
-            gateway.send_message(message);
-        }
-        gateway.run_for_ms(60_000);
-        assert!(
-            gateway.readiness.check_absence().is_err(),
-            "the gateway takes the genesis as evidence"
-        );
-    }
 
     #[test]
     #[should_panic(expected = "a delayed certificate counts as evidence")]
