@@ -12,7 +12,12 @@ Withdrawing absences during `clock_step` and `clock_disagreement` would not suff
 
 **Cost.** A node that is outvoted by clocks which are seconds ahead answers 503 for absences that much sooner. It was not ready before either.
 
-**Limit.** A late clock that the node's peers do not outvote still takes a certificate for recent if that is delayed by about the clock's error. No fix was tried, for lack of time.
-`old_certificate_is_no_evidence_on_a_late_clock_that_no_peer_outvotes` is an expected failure.
+**A late clock that no peer outvotes**, such as that of a node behind a relay without stake, still took a certificate for recent if that was delayed by about the clock's error. Every certificate is
+a signed lower bound on its voters' clocks, so the node now keeps the greatest bound in monotonic time, and adds its lead to the age of the evidence. A step back of the voters' own clocks would leave that bound wrong for good,
+so later reports of most peers discard it. Peers of protocol version 1, which cannot report, count as doing so, and a pool with over half of the stake keeps no bound.
 
-**Tests.** The three in `tests/node/clock_steps.rs` of `surge-protocol` failed before.
+Counting every accepted step back instead was rejected: it would also age the evidence after the correction of a clock that was ahead, and miss a clock that is late from the start.
+
+**Limit.** Peers that share the late clock, and that no later clocks outvote, discard the bound. A node among them [cannot tell that from a step of the whole network](bug-lost-record-and-clock-step.md).
+
+**Tests.** The first three in `tests/node/clock_steps.rs` of `surge-protocol` failed before the first fix, and `old_certificate_is_no_evidence_on_a_late_clock_that_no_peer_outvotes` before the second.

@@ -5,6 +5,7 @@
 //! timers nor makes a pool sign for a future slot. Peers can confirm the local wall clock, but
 //! never set the time.
 
+mod lateness;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::Timestamp;
 use surge_ledger::{Coin, ProtocolVersion};
 
+use self::lateness::CertifiedOffset;
 use crate::{
     Effects, Notification, Output, PeerId, Priority, Problem, VersionedMessage, peers::PeerWeight,
     token_bucket::TokenBucket,
@@ -146,6 +148,7 @@ pub(crate) struct Clock {
     /// The offset that the clocks of over a tenth of the peers' stake reach.
     leading_offset_us: Option<i128>,
     have_reports_changed: bool,
+    certified: CertifiedOffset,
 }
 
 impl Clock {
@@ -165,6 +168,7 @@ impl Clock {
             is_outvoted: false,
             leading_offset_us: None,
             have_reports_changed: false,
+            certified: CertifiedOffset::default(),
         }
     }
 
@@ -343,19 +347,31 @@ impl Clock {
         ranges.map(|range| self.apply_offset(*range.start())).max()
     }
 
-    /// Returns how far the protocol's time is behind the clocks of peers that outvote it, or behind
+    /// Returns how far the protocol's time is behind the clocks of its peers or of the voters, or behind
     /// a wall clock whose forward step the peers have not refuted.
     pub fn get_suspected_lag(&self) -> Duration {
+        (self.unrefuted_step)
+            .max(self.get_reported_lag())
+            .max(self.get_certified_lead())
+    }
+
+    /// Returns how far the protocol's time is behind the clocks of peers that outvote it.
+    fn get_reported_lag(&self) -> Duration {
         match self.is_outvoted {
-            true => self.get_peer_lead().max(self.unrefuted_step),
-            false => self.unrefuted_step,
+            true => self.get_peer_lead(),
+            false => Duration::ZERO,
         }
     }
 
     /// Returns how far the clocks of over a tenth of the peers' stake are ahead of the protocol's time.
     pub fn get_peer_lead(&self) -> Duration {
-        let lead_us = (self.leading_offset_us)
-            .and_then(|offset_us| u64::try_from(offset_us - self.offset_us).ok());
+        self.measure_lead(self.leading_offset_us)
+    }
+
+    /// Returns how far a clock with `offset_us` is ahead of the protocol's time.
+    fn measure_lead(&self, offset_us: Option<i128>) -> Duration {
+        let lead_us =
+            offset_us.and_then(|offset_us| u64::try_from(offset_us - self.offset_us).ok());
         Duration::from_micros(lead_us.unwrap_or(0))
     }
 
@@ -379,7 +395,7 @@ impl Clock {
     /// Returns whether the reported time may be late. It never depends on a peer's suspicion, because
     /// two nodes would otherwise sustain each other's.
     fn is_time_suspect(&self) -> bool {
-        self.wall_offset_us > self.accepted_offset_us
+        self.wall_offset_us > self.accepted_offset_us || !self.get_reported_lag().is_zero()
     }
 
     /// Returns the size of an unaccepted forward step, which may be a pause that monotonic time omits.

@@ -18,6 +18,8 @@ struct Fixture {
     /// The true time from which no pool forges.
     halt_time: Timestamp,
     total_stake: Coin,
+    /// The start of the justified round.
+    justified_time: Timestamp,
     /// The weight and the clock offset in milliseconds of each peer.
     peers: Vec<(PeerWeight, i64)>,
     is_restart_requested: bool,
@@ -25,6 +27,14 @@ struct Fixture {
 
 fn shift_time(time: Timestamp, offset_ms: i64) -> Timestamp {
     Timestamp(time.0.saturating_add_signed(offset_ms * 1_000))
+}
+
+fn create_weight(stake: Coin, is_sampled: bool) -> PeerWeight {
+    PeerWeight {
+        stake,
+        is_sampled,
+        is_dialed: is_sampled,
+    }
 }
 
 impl Fixture {
@@ -39,7 +49,7 @@ impl Fixture {
         }
         let peers = peers
             .iter()
-            .map(|&(stake, is_sampled, offset_ms)| (PeerWeight { stake, is_sampled }, offset_ms));
+            .map(|&(stake, is_sampled, offset_ms)| (create_weight(stake, is_sampled), offset_ms));
         Self {
             clock,
             own_stake: Some(OWN_STAKE),
@@ -49,6 +59,7 @@ impl Fixture {
             tip_age_ms: 0,
             halt_time: Timestamp(u64::MAX),
             total_stake: 100,
+            justified_time: Timestamp::default(),
             peers: peers.collect(),
             is_restart_requested: false,
         }
@@ -87,6 +98,12 @@ impl Fixture {
                 .handle_tick(&mut self.effects, self.own_stake, stalled_chain, |peer| {
                     self.peers[peer.0 as usize].0
                 });
+            self.clock.update_lateness(
+                &self.effects,
+                self.justified_time,
+                OWN_STAKE > self.total_stake / 2,
+                |peer| self.peers[peer.0 as usize].0,
+            );
         }
         (subtract_times(self.effects.now, self.true_time) / 1_000) as i64
     }
@@ -199,7 +216,7 @@ fn wrong_report_does_not_stop_a_node_whose_other_peers_have_version_1() {
     for (stake, is_sampled, is_step_accepted) in [(1, true, true), (1_000, false, false)] {
         let mut fixture = Fixture::new(0, &[(500, false, HOUR_MS)]);
         let peer = PeerId(1);
-        fixture.peers.push((PeerWeight { stake, is_sampled }, 0));
+        fixture.peers.push((create_weight(stake, is_sampled), 0));
         (fixture.effects.peer_versions).insert(peer, ProtocolVersion::V1);
         fixture.clock.add_peer(&mut fixture.effects, peer);
         fixture.run_for(10, 0);
@@ -385,6 +402,64 @@ fn report_of_a_version_that_omits_steps_does_not_refute_a_forward_step() {
         fixture.run_for(5, 0);
         fixture.run_for(5, 40_000);
         assert_eq!(fixture.clock.unrefuted_step.as_secs(), expected_lag_s);
+    }
+}
+
+/// Returns a fixture with a correct clock that has received a certificate of a clock 40 s ahead.
+fn receive_early_certificate(peers: &[(Coin, bool, i64)]) -> Fixture {
+    let mut fixture = Fixture::new(0, peers);
+    fixture.run_for(1, 0);
+    fixture.justified_time = shift_time(fixture.true_time, 40_500);
+    fixture.run_for(1, 0);
+    assert_eq!(fixture.clock.get_certified_lead().as_secs(), 40);
+    fixture
+}
+
+#[test]
+fn early_certificate_ages_the_evidence_until_most_peers_refute_it() {
+    for (peers, expected_lead_s) in [
+        (&[][..], 40),
+        (&[(0, true, 40_000), (0, false, 0), (0, false, 0)], 40),
+        (&[(20, false, 40_000), (1, true, 0), (1, true, 0)], 40),
+        (&[(20, false, 0), (1, true, 40_000)], 0),
+        (&[(0, true, 0), (0, false, 40_000)], 0),
+        (&[(0, false, 0)], 0),
+    ] {
+        let mut fixture = receive_early_certificate(peers);
+        fixture.run_for(10, 0);
+        let lead = fixture.clock.get_certified_lead();
+        assert_eq!(lead.as_secs(), expected_lead_s, "peers = {peers:?}");
+    }
+}
+
+#[test]
+fn early_certificate_does_not_age_the_evidence_of_a_majority_pool_or_among_peers_of_version_1() {
+    for is_majority_pool in [false, true] {
+        let mut fixture = receive_early_certificate(&[(0, true, 40_000)]);
+        match is_majority_pool {
+            true => fixture.total_stake = OWN_STAKE,
+            false => drop((fixture.effects.peer_versions).insert(PeerId(0), ProtocolVersion::V1)),
+        }
+        fixture.run_for(1, 0);
+        assert_eq!(fixture.clock.get_suspected_lag(), Duration::ZERO);
+    }
+}
+
+#[test]
+fn correction_of_a_clock_that_was_ahead_does_not_age_the_evidence() {
+    let mut fixture = Fixture::new(40_000, &[]);
+    fixture.run_for(1, 40_000);
+    fixture.justified_time = fixture.true_time;
+    assert_eq!(fixture.run_for(120, 0), 0);
+    assert_eq!(fixture.clock.get_suspected_lag(), Duration::ZERO);
+}
+
+#[test]
+fn node_that_later_clocks_outvote_reports_its_time_as_suspect() {
+    for (peer_offset_ms, expected) in [(40_000, true), (0, false), (-40_000, false)] {
+        let mut fixture = Fixture::new(0, &[(70, true, peer_offset_ms)]);
+        fixture.run_for(5, 0);
+        assert_eq!(fixture.clock.is_time_suspect(), expected);
     }
 }
 

@@ -200,6 +200,12 @@ impl Node {
             .handle_tick(effects, own_stake, stalled_chain, |peer| {
                 self.peers.get_weight(peer)
             });
+        self.clock.update_lateness(
+            effects,
+            self.config.get_round_start(self.finality.justified().round),
+            own_pool.is_some_and(|pool| pool.stake > stake.total_stake() / 2),
+            |peer| self.peers.get_weight(peer),
+        );
         self.peers.handle_tick(effects);
         self.chain.handle_tick(effects);
         self.update_sync();

@@ -91,6 +91,8 @@ pub struct PeerWeight {
     pub stake: Coin,
     /// Whether this node drew the peer in proportion to stake.
     pub is_sampled: bool,
+    /// Whether this node opened the connection.
+    pub is_dialed: bool,
 }
 
 /// A peer's claim on this node's uplink.
@@ -368,6 +370,7 @@ impl PeerManager {
             .map_or_else(PeerWeight::default, |connection| PeerWeight {
                 stake: connection.stake,
                 is_sampled: connection.role == Some(Role::Staked),
+                is_dialed: connection.info.is_outbound,
             })
     }
 

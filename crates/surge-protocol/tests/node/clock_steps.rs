@@ -264,19 +264,27 @@ fn refutation_of_the_genesis_reaches_each_upgraded_peer_once_and_ends_with_the_f
     assert_eq!(harness.readiness.check_absence(), Ok(()));
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn old_certificate_is_no_evidence_on_a_late_clock_that_no_peer_outvotes() {
+    let mut harness = create_slowed_node();
+    harness.run_for_ms(60_000);
+    send_delayed_certificate(&mut harness);
+    assert_eq!(
+        harness.readiness.check_absence(),
+        Err(Problem::NoMajorityEvidence),
+        "a delayed certificate counts as evidence"
+    );
+}
 
-    #[test]
-    #[should_panic(expected = "a delayed certificate counts as evidence")]
-    fn old_certificate_is_no_evidence_on_a_late_clock_that_no_peer_outvotes() {
-        let mut harness = create_slowed_node();
-        harness.run_for_ms(60_000);
-        send_delayed_certificate(&mut harness);
-        assert_eq!(
-            harness.readiness.check_absence(),
-            Err(Problem::NoMajorityEvidence),
-            "a delayed certificate counts as evidence"
-        );
+#[test]
+fn certificate_is_evidence_after_a_step_back_that_the_network_shares() {
+    let mut harness = create_slowed_node();
+    harness.run_for_ms(60_000);
+    // The first report answers an old query, so it is imprecise.
+    for _ in 0..2 {
+        harness.send_message(ClockMessage::Report(harness.now - STEP));
+        harness.run_for_ms(4_000);
     }
+    send_delayed_certificate(&mut harness);
+    assert_eq!(harness.readiness.check_absence(), Ok(()));
 }
