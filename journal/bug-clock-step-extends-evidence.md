@@ -18,6 +18,10 @@ so later reports of most peers discard it. Peers of protocol version 1, which ca
 
 Counting every accepted step back instead was rejected: it would also age the evidence after the correction of a clock that was ahead, and miss a clock that is late from the start.
 
-**Limit.** Peers that share the late clock, and that no later clocks outvote, discard the bound. A node among them [cannot tell that from a step of the whole network](bug-lost-record-and-clock-step.md).
+A node that has been late since its start, and whose every certificate was delayed, has no such bound. Only its peers' reports can tell, so the lead also counts if every dialed peer and every peer with stake has it.
+The cost is 503 at a correct node whose only relay is many seconds ahead. Its inputs equal those of a late node behind a correct relay with a delayed upstream, so it cannot know.
+`lead_of_all_dialed_and_staked_peers_ages_the_evidence` failed before.
+
+**Limit.** Peers that share the late clock, and that see no later clocks, discard the bound. A node among them [cannot tell that from a step of the whole network](bug-lost-record-and-clock-step.md).
 
 **Tests.** The first three in `tests/node/clock_steps.rs` of `surge-protocol` failed before the first fix, and `old_certificate_is_no_evidence_on_a_late_clock_that_no_peer_outvotes` before the second.

@@ -35,11 +35,32 @@ impl Clock {
         if has_stake_majority || self.is_certified_offset_refuted(effects, &get_weight) {
             self.certified.offset_us = None;
         }
+        self.unanimous_offset_us = self
+            .find_unanimous_offset_us(effects, get_weight)
+            .filter(|_| !has_stake_majority);
     }
 
     /// Returns how far the certificates prove the protocol's time to be behind their voters' clocks.
     pub(super) fn get_certified_lead(&self) -> Duration {
         self.measure_lead(self.find_certified_offset_us())
+    }
+
+    /// Returns the least offset that the dialed peers and those with stake report, if it contradicts the
+    /// accepted one. Other peers do not count, because anyone can fill the inbound slots.
+    fn find_unanimous_offset_us(
+        &self,
+        effects: &Effects,
+        get_weight: impl Fn(PeerId) -> PeerWeight,
+    ) -> Option<i128> {
+        let peers = self.peers.iter().filter(|&(&peer, _)| {
+            let weight = get_weight(peer);
+            weight.is_dialed || weight.stake > 0
+        });
+        let offsets_us = peers.filter_map(|(&peer, clock)| match can_report_clock(effects, peer) {
+            true => Some(*clock.offset_range_us.as_ref()?.start()),
+            false => Some(self.accepted_offset_us),
+        });
+        (offsets_us.min()).filter(|&offset_us| offset_us > self.accepted_offset_us + MAX_OFFSET_US)
     }
 
     /// Returns the certified offset if it contradicts the accepted one.

@@ -149,6 +149,8 @@ pub(crate) struct Clock {
     leading_offset_us: Option<i128>,
     have_reports_changed: bool,
     certified: CertifiedOffset,
+    /// The offset that the clocks of all dialed peers and all peers with stake reach, if it is later.
+    unanimous_offset_us: Option<i128>,
 }
 
 impl Clock {
@@ -169,6 +171,7 @@ impl Clock {
             leading_offset_us: None,
             have_reports_changed: false,
             certified: CertifiedOffset::default(),
+            unanimous_offset_us: None,
         }
     }
 
@@ -355,11 +358,12 @@ impl Clock {
             .max(self.get_certified_lead())
     }
 
-    /// Returns how far the protocol's time is behind the clocks of peers that outvote it.
+    /// Returns how far the protocol's time is behind the clocks of peers that outvote it or are unanimous.
     fn get_reported_lag(&self) -> Duration {
+        let unanimous_lead = self.measure_lead(self.unanimous_offset_us);
         match self.is_outvoted {
-            true => self.get_peer_lead(),
-            false => Duration::ZERO,
+            true => self.get_peer_lead().max(unanimous_lead),
+            false => unanimous_lead,
         }
     }
 

@@ -463,6 +463,34 @@ fn node_that_later_clocks_outvote_reports_its_time_as_suspect() {
     }
 }
 
+#[test]
+fn lead_of_all_dialed_and_staked_peers_ages_the_evidence() {
+    for (peers, total_stake, expected_lag_s) in [
+        (&[(0, true, 40_500), (0, false, 0)][..], 100, 40),
+        (&[(1, false, 40_500), (0, true, HOUR_MS)], 100, 40),
+        (&[(1, false, 40_500), (0, true, 0)], 100, 0),
+        (&[(1, false, 0), (0, true, 40_500)], 100, 0),
+        (&[(0, false, 40_500)], 100, 0),
+        (&[(0, true, 40_500)], OWN_STAKE, 0),
+    ] {
+        let mut fixture = Fixture::new(0, peers);
+        fixture.total_stake = total_stake;
+        fixture.run_for(5, 0);
+        assert_eq!(fixture.clock.find_problem(), None);
+        let lag = fixture.clock.get_suspected_lag();
+        assert_eq!(lag.as_secs(), expected_lag_s, "peers = {peers:?}");
+        assert_eq!(fixture.clock.is_time_suspect(), expected_lag_s > 0);
+    }
+}
+
+#[test]
+fn dialed_peer_of_version_1_counts_against_the_lead_of_the_others() {
+    let mut fixture = Fixture::new(0, &[(0, true, HOUR_MS), (0, true, HOUR_MS)]);
+    (fixture.effects.peer_versions).insert(PeerId(0), ProtocolVersion::V1);
+    fixture.run_for(5, 0);
+    assert_eq!(fixture.clock.get_suspected_lag(), Duration::ZERO);
+}
+
 mod known_issues {
     use super::*;
 
