@@ -15,6 +15,9 @@ same, so the node acts the same. In the first case it must vote and answer, or n
 | Wait for a clock report of a peer with stake | A peer that replays the past reports the old time too, and one that tells the truth already counts. A pool whose peers have no stake or protocol version 1 would never sign |
 | Have a majority of stake sign a nonce of each starting node | It differs between the two cases, but every start would cost the network a round of votes, which anyone could demand without stake. No pool could start while half of the stake is away |
 
+The argument does not depend on a lost disk: late peers that supply the messages of time t, as after a delay of their clocks' error, make any equally late node answer as it did or would have at t.
+A node does use every input that differs: [a later report or an early certificate](bug-clock-step-extends-evidence.md), and [a forwarded refutation of the genesis](bug-clock-before-genesis.md). Neither test has one.
+
 The assumption stays in `docs/security.md`. `pool_without_disk_and_signing_record_casts_no_conflicting_vote_after_a_clock_step` and
 `node_without_disk_and_with_a_late_clock_takes_no_old_certificate_as_evidence` are expected failures.
 
