@@ -14,6 +14,7 @@ mod repair;
 mod tests;
 mod versions;
 
+use std::fs::File;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -27,7 +28,7 @@ pub use self::detached_scan::DetachedScan;
 use self::detached_scan::ScanRegistry;
 use self::journal::JournalMonitor;
 pub use self::repair::repair_compaction;
-use crate::directory::{open_required_file, sync_directory, sync_parent};
+use crate::directory::{sync_directory, sync_parent};
 use crate::error::{Result, StorageError};
 use crate::worker::Worker;
 
@@ -194,12 +195,14 @@ fn prepare_recovery(path: &Path) -> Result<()> {
         return Ok(());
     }
     // A reader may still keep the previous instance open.
-    let lock = open_required_file(&path.join("lock"))?;
+    // The file holds no data, so operators delete it, and copies omit it.
+    let lock = (File::options().create(true).append(true)).open(path.join("lock"))?;
     if lock.try_lock().is_err() {
         std::thread::sleep(LOCK_RETRY_DELAY);
         lock.try_lock().map_err(std::io::Error::from)?;
     }
     versions::check_versions(path)?;
+    journal::discard_foreign_files(path)?;
     journal::rewrite_journals(path, fs4::available_space(path)?)?;
     Ok(lock.unlock()?)
 }

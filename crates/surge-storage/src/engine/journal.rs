@@ -27,8 +27,24 @@ fn list_journals(path: &Path) -> io::Result<Vec<PathBuf>> {
     let entries = fs::read_dir(path)?.map(|entry| Ok(entry?.path()));
     let mut paths = entries.collect::<io::Result<Vec<_>>>()?;
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "jnl"));
-    paths.sort_by_key(|path| path.file_stem()?.to_str()?.parse::<u64>().ok());
+    paths.sort_by_key(|path| parse_journal_number(path));
     Ok(paths)
+}
+
+fn parse_journal_number(path: &Path) -> Option<u64> {
+    path.file_stem()?.to_str()?.parse().ok()
+}
+
+/// Renames each `*.jnl` that the engine at `path` did not write, such as the `._0.jnl` of a copy
+/// by macOS. The engine would refuse to open, which counts as corruption.
+pub fn discard_foreign_files(path: &Path) -> io::Result<()> {
+    for file in list_journals(path)? {
+        if parse_journal_number(&file).is_none() {
+            tracing::warn!(path = %file.display(), "setting aside a file that is no journal");
+            fs::rename(&file, file.with_added_extension("discarded"))?;
+        }
+    }
+    Ok(())
 }
 
 /// Replaces each journal of the closed engine at `path` with a synced copy, because a process

@@ -327,3 +327,27 @@ fn corrupt_history_index_is_kept_if_pruning_prevents_a_rebuild() {
     let index = crate::HistoryIndex::open(&aside_path).unwrap();
     assert_eq!(index.get_range().unwrap().unwrap().height, 1);
 }
+
+#[test]
+fn a_copy_without_lock_files_or_with_metadata_files_opens_whole() {
+    let change_files: [fn(&Path); 2] = [
+        |path| {
+            if path.ends_with("lock") {
+                fs::remove_file(path).unwrap();
+            }
+        },
+        // macOS adds such a file for each file that it copies to another file system.
+        |path| {
+            let name = format!("._{}", path.file_name().unwrap().display());
+            fs::write(path.with_file_name(name), [7; 163]).unwrap();
+        },
+    ];
+    for change_file in change_files {
+        let (mut fixture, payments) = populate_store();
+        for file in list_files(fixture.directory.path()) {
+            change_file(&fixture.directory.path().join(file));
+        }
+        check_store(&fixture, &payments, fixture.directory.path()).unwrap();
+        assert_eq!(fixture.restart().confirmed.height, 3);
+    }
+}
