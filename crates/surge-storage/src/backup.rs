@@ -18,7 +18,7 @@ use surge_protocol::RecoveredState;
 use self::table_copy::TableCopy;
 use crate::committed_ebs::CONFIRMED_DIRECTORY_NAME;
 use crate::damaged_objects::find_damaged_blocks;
-use crate::directory::{create_directory, get_history_path, remove_directory};
+use crate::directory::{create_directory, get_history_path, set_directory_aside};
 use crate::error::{Result, StorageError};
 use crate::frame::{HashedStream, read_frame, write_frame};
 use crate::migration::get_snapshot_path;
@@ -214,7 +214,11 @@ pub fn restore_backup(
             find_damaged_blocks(|| Ok(writer.create_reader()), pruned_height, damaged_keys)?;
         let [restored_path, history_path] = [store_path, path].map(get_history_path);
         if restored_path.try_exists()? {
-            remove_directory(&history_path)?;
+            // It may have the only copy of pruned history.
+            if history_path.try_exists()? {
+                let destination = set_directory_aside(&history_path)?;
+                tracing::warn!(path = %destination.display(), "the backup has a history index; set the existing one aside");
+            }
             fs::rename(restored_path, history_path)?;
         }
         Ok(RestoredBackup {

@@ -92,3 +92,20 @@ fn flipped_bit_in_the_history_journal_of_a_pruned_node_loses_no_later_batch() {
         "the index lost the intact batches of pruned blocks"
     );
 }
+
+#[test]
+fn restore_sets_an_existing_history_index_aside() {
+    let mut fixture = Fixture::new();
+    let (index, mut backup) = (Arc::new(create_history_index(&mut fixture)), Vec::new());
+    (fixture.database)
+        .write_backup(&mut backup, || Ok(Some(index.clone())))
+        .unwrap();
+    let directory = TempDir::new().unwrap();
+    let get_path = |name| directory.path().join(name);
+    fs::create_dir(get_path("history")).unwrap();
+    fs::write(get_path("history/0.jnl"), "pruned history").unwrap();
+    restore_backup(&backup[..], directory.path(), &fixture.network.config).unwrap();
+    let content = fs::read_to_string(get_path("history.corrupt/0.jnl"));
+    assert_eq!(content.unwrap(), "pruned history");
+    assert!(get_path("history/keyspaces").exists());
+}
