@@ -54,6 +54,19 @@ async fn rate_limits_are_per_client_and_count_each_transaction() {
 }
 
 #[tokio::test]
+async fn a_backup_is_refused_in_a_protocol_that_cannot_signal_its_failure() {
+    let fixture = Fixture::start_with_config(toml::from_str(CONFIG).unwrap()).await;
+    let request = fixture
+        .begin_request(Method::GET, "/v1/admin/backup")
+        .bearer_auth("admin-0123456789abcdef")
+        .version(reqwest::Version::HTTP_10);
+    let response = request.send().await.unwrap();
+    assert_eq!(response.status(), 505);
+    let message = response.text().await.unwrap();
+    assert!(message.contains("proxy_http_version 1.1"), "{message}");
+}
+
+#[tokio::test]
 async fn only_the_admin_downloads_a_backup() {
     assert_eq!(
         Fixture::start()

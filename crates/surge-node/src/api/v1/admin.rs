@@ -5,7 +5,7 @@ use std::io;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, StreamExt};
 use surge_protocol::Problem;
@@ -36,11 +36,19 @@ pub async fn get_backup(
     State(state): SharedState,
     Extension(client): Extension<Client>,
     Query(query): Query<BackupQuery>,
+    version: Version,
 ) -> ApiResult<Response> {
     if !client.is_admin {
         return Err(ApiError::new(
             StatusCode::FORBIDDEN,
             "this route requires the node's `api.admin_token`",
+        ));
+    }
+    // Without chunked encoding, an aborted response looks like a complete one.
+    if version < Version::HTTP_11 {
+        return Err(ApiError::new(
+            StatusCode::HTTP_VERSION_NOT_SUPPORTED,
+            "a backup needs HTTP/1.1 to signal a failure; in nginx, set `proxy_http_version 1.1`",
         ));
     }
     let is_stalled = |problem: &Problem| matches!(problem, Problem::BackfillStalled(_));
