@@ -1,9 +1,9 @@
 //! What a node reports after SIGHUP.
 
 use std::fs;
-use std::process::Child;
+use std::process::{Child, Command, Stdio};
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, prlimit};
 use serde_json::Value;
 use surge_testbed::process::allocate_loopback_endpoints;
 
@@ -21,11 +21,17 @@ fn start_pool(workspace: &Workspace, options: &str) -> (Child, impl Fn(&str)) {
         0,
     );
     workspace.run(&format!("config --dir pool --genesis genesis.json --listen-address {address} --api-address {address} {options}"), 0);
-    let arguments = format!(
-        "node --config pool/config.toml --parent-pid {}",
+    // With SIGXFSZ ignored, a limit on the file size fails the node's writes.
+    let script = format!(
+        "trap '' XFSZ; exec \"$0\" node --config pool/config.toml --parent-pid {}",
         std::process::id()
     );
-    let node = workspace.create_command(&arguments).spawn().unwrap();
+    let node = Command::new("sh")
+        .args(["-c", &script, env!("CARGO_BIN_EXE_surge")])
+        .current_dir(workspace.get_path(""))
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
     let wait_for_problems = move |expected: &str| {
         wait_until(expected, || {
             let mut command = workspace.create_command("query status");
@@ -94,6 +100,32 @@ fn a_reload_without_a_usable_relay_fails() {
     let config = config.replace(&relay.to_string(), &format!("[::1]:{}", relay.port()));
     workspace.write_file("pool/config.toml", &config);
     send_signal(node.id().into(), Signal::HUP);
+    wait_for_problems("reload_failed");
+    node.kill().unwrap();
+    node.wait().unwrap();
+}
+
+#[test]
+fn an_automatic_restart_keeps_the_running_configuration_after_a_failed_reload() {
+    let workspace = Workspace::new();
+    let (mut node, wait_for_problems) = start_pool(&workspace, "");
+    wait_for_problems("[]");
+    workspace.write_file("pool/config.toml", "unknown_key = 1");
+    send_signal(node.id().into(), Signal::HUP);
+    wait_for_problems("reload_failed");
+
+    // After a failed write, the node reopens its store, finds the damage and restarts.
+    let (pid, limit) = (Some(Pid::from_child(&node)), getrlimit(Resource::Fsize));
+    // The signing record stays below this size, so it is a write of the store that fails.
+    let current = Some(4_096);
+    prlimit(pid, Resource::Fsize, Rlimit { current, ..limit }).unwrap();
+    wait_for_problems("disk_full");
+    fs::remove_file(workspace.get_path("pool/data/store/outputs/manifest")).unwrap();
+    prlimit(pid, Resource::Fsize, limit).unwrap();
+    wait_until("the node has set its store aside", || {
+        assert_eq!(node.try_wait().unwrap(), None);
+        workspace.get_path("pool/data/store.corrupt").exists()
+    });
     wait_for_problems("reload_failed");
     node.kill().unwrap();
     node.wait().unwrap();

@@ -32,7 +32,7 @@ use std::{
 };
 
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
-use surge_protocol::{Event, Node, ProtocolLimits, StateMachine, votes::VoteCache};
+use surge_protocol::{Event, Node, Problem, ProtocolLimits, StateMachine, votes::VoteCache};
 use surge_storage::{Database, StorageError};
 use tokio::{
     net::TcpListener,
@@ -44,6 +44,7 @@ use tokio::{
 use self::{
     disk::DiskWriter,
     event_loop::{EventLoop, Input},
+    reload::RunningConfig,
     signature_log::SignatureLog,
 };
 use crate::{
@@ -82,11 +83,26 @@ impl Default for DriverHooks {
 /// Runs a node until SIGINT or SIGTERM. It starts again if its store turns out to be corrupt, or
 /// its clock was far ahead.
 pub fn run_node(config_file: &Path, hooks: DriverHooks) -> Result<(), NodeError> {
+    let running_config = RunningConfig::default();
     loop {
-        let config = NodeConfig::load(config_file)?;
         let runtime = crate::reactor::build_runtime()?;
-        let result = Instance::start(config_file, &config, &hooks, &runtime)
-            .and_then(|instance| instance.run(&config));
+        let start_instance = |config: NodeConfig, problems| {
+            let reload_state = (running_config.clone(), problems);
+            Instance::start(config_file, &config, reload_state, &hooks, &runtime)
+                .map(|instance| (instance, config))
+        };
+        let previous_config = running_config.lock().clone();
+        let result = NodeConfig::load(config_file).map_err(NodeError::from)
+            .and_then(|config| start_instance(config, Vec::new()))
+            .or_else(|error| {
+                // Nobody has asked for this start, so the file may be one that a reload refuses.
+                let Some(config) = previous_config else {
+                    return Err(error);
+                };
+                tracing::error!(%error, "cannot restart from the configuration file; using the previous settings");
+                start_instance(config, vec![Problem::ReloadFailed])
+            })
+            .and_then(|(instance, config)| instance.run(&config));
         runtime.shutdown_timeout(API_SHUTDOWN_TIMEOUT);
         match result? {
             Exit::Stopped => return Ok(()),
@@ -181,6 +197,7 @@ impl Instance {
     fn start(
         config_file: &Path,
         config: &NodeConfig,
+        (running_config, reload_problems): (RunningConfig, Vec<Problem>),
         hooks: &DriverHooks,
         runtime: &Runtime,
     ) -> Result<Self, NodeError> {
@@ -245,7 +262,9 @@ impl Instance {
             shared.metrics.clone(),
         );
         let (api_config, api_config_receiver) = watch::channel(config.api.clone());
+        *running_config.lock() = Some(config.clone());
         let reloader = reload::Reloader {
+            running_config,
             config_file: config_file.into(),
             config: config.clone(),
             chain: chain.clone(),
@@ -254,7 +273,7 @@ impl Instance {
             resolver,
             api_config,
         };
-        tokio::spawn(reloader.run(shared.clone(), hangups));
+        tokio::spawn(reloader.run(shared.clone(), hangups, reload_problems));
         spawn_api(api_config_receiver, listener, api.clone(), shared.clone())?;
         tokio::spawn(tasks::forward_submissions(shared.clone(), submissions));
         tokio::spawn(tasks::forward_damaged_heights(

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use surge_consensus::{ChainConfig, NodeKeys};
 use surge_crypto::{ed25519, kes};
@@ -14,7 +15,11 @@ use crate::{NodeConfig, NodeError, api::ApiConfig, files, get_time, metrics::Met
 /// Names are resolved this often, which covers both failures and changed records.
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(15);
 
+/// The settings in effect, including reloaded ones. They outlive an automatic restart.
+pub type RunningConfig = Arc<Mutex<Option<NodeConfig>>>;
+
 pub struct Reloader {
+    pub running_config: RunningConfig,
     pub config_file: PathBuf,
     pub config: NodeConfig,
     pub chain: Arc<ChainConfig>,
@@ -26,7 +31,12 @@ pub struct Reloader {
 
 impl Reloader {
     /// Reports what a reload has not applied as problems, until the next reload.
-    pub(super) async fn run(mut self, shared: Arc<Shared>, mut hangups: Signal) {
+    pub(super) async fn run(
+        mut self,
+        shared: Arc<Shared>,
+        mut hangups: Signal,
+        mut problems: Vec<Problem>,
+    ) {
         let send_problem = |problem: &Problem, is_present| {
             let problem = problem.clone();
             shared.send_event(Event::HostProblem {
@@ -34,7 +44,9 @@ impl Reloader {
                 is_present,
             });
         };
-        let mut problems = Vec::new();
+        problems
+            .iter()
+            .for_each(|problem| send_problem(problem, true));
         loop {
             if tokio::time::timeout(RESOLVE_INTERVAL, hangups.recv())
                 .await
@@ -70,6 +82,7 @@ impl Reloader {
         self.resolver
             .resolve_new_config(&config.peers, self.local_address)?;
         let mut unapplied = apply_config(&mut self.config, &config);
+        *self.running_config.lock() = Some(self.config.clone());
         self.api_config.send_replace(self.config.api.clone());
 
         let mut problems = Vec::new();
