@@ -55,6 +55,7 @@ pub struct NodeConfig {
     /// Memory from which the capacities of caches are derived. The default grows with the byte budget.
     pub memory_budget_mb: Option<u32>,
     pub trusted_checkpoint: Option<TrustedCheckpoint>,
+    #[serde(default)]
     pub peers: PeerConfig,
     #[serde(default)]
     pub api: ApiConfig,

@@ -30,6 +30,15 @@ fn a_configuration_from_a_windows_editor_loads_with_paths_relative_to_it() {
 }
 
 #[test]
+fn a_configuration_needs_no_peers_table() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("config.toml");
+    fs::write(&path, MINIMAL_CONFIG.replace("[peers]", "")).unwrap();
+    let config = NodeConfig::load(&path).unwrap();
+    assert_eq!(config.peers.listen_address.port(), 3001);
+}
+
+#[test]
 fn an_invalid_configuration_names_the_file_and_the_cause() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("config.toml");

@@ -122,6 +122,25 @@ fn devnet_never_replaces_another_genesis() {
 }
 
 #[test]
+fn config_never_replaces_another_genesis() {
+    let workspace = Workspace::new();
+    workspace.run("pool create --dir pool", 0);
+    let output = workspace.run("key create --payment-key faucet.skey", 0);
+    let address = output.lines().last().unwrap();
+    let arguments = format!("genesis --pool pool/pool.json=1000000000 --fund {address}=1000000000");
+    workspace.run(&arguments, 0);
+    let genesis = workspace.read_json("genesis.json");
+    let mut other_genesis = genesis.clone();
+    other_genesis["start_time_s"] = 1_700_000_000.into();
+    workspace.write_file("other.json", &other_genesis.to_string());
+    let expected_parts = ["genesis.json", "differs from other.json"];
+    let arguments = "config --dir . --genesis other.json";
+    assert_rejected(&workspace, arguments, &expected_parts);
+    assert_eq!(workspace.read_json("genesis.json"), genesis);
+    workspace.run("config --dir . --genesis genesis.json", 0);
+}
+
+#[test]
 fn missed_expectation_exits_with_1() {
     let workspace = Workspace::new();
     for (limit_s, expected_code) in [(120.0, 0), (0.001, 1)] {

@@ -123,6 +123,16 @@ impl ConfigCommand {
             .build()
             .with_context(|| self.genesis.display().to_string())?;
         check_setup(&config_file, &config, &chain)?;
+        let genesis_file = self.dir.join(&config.genesis_file);
+        if genesis_file.exists() {
+            let existing: Genesis = surge_node::read_json(&genesis_file)?;
+            ensure!(
+                serde_json::to_vec(&existing)? == serde_json::to_vec(&genesis)?,
+                "{} already exists, and differs from {}; move it away, or choose another --dir",
+                genesis_file.display(),
+                self.genesis.display()
+            );
+        }
         let keys_file = self.dir.join(&config.keys_file);
         if keys_file.exists() && read_keys(&keys_file)?.pool.is_some() {
             let options = KesOptions {
@@ -135,7 +145,7 @@ impl ConfigCommand {
         }
         surge_storage::create_directory_tree(&self.dir)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;
-        write_json(&self.dir.join(&config.genesis_file), &genesis)?;
+        write_json(&genesis_file, &genesis)?;
         if !keys_file.exists() {
             let node_key = ed25519::SecretKey::from_seed(&rand::random());
             create_json(
