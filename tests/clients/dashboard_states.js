@@ -25,6 +25,9 @@ await testDashboard(async ({ page, waitForText, submitForm, expectLookup, saveSc
   await waitForText("#result", /Certified.*This is not final.*only seen it in a bundle/s);
   await setResponse(statusPath, { status: "pending", stage: "bundled", tracked: true, suspended: true, conflict: { input: "ef#1", transaction_id: "12" } });
   await waitForText("dd[data-key=Suspended]", "Transaction 12 spends ef#1");
+  const input = { tx_hash: BLOCK_HASH, output_index: 0, address: "addr_test1", amount: [] };
+  await setResponse(`mempool/${TRANSACTION_ID}`, { tx: { fees: "1234567" }, inputs: [input], outputs: [] });
+  await waitForText("dd[data-key=Fee]", "1.234567");
 
   await setResponse(statusPath, { status: "confirmed", ...inclusion });
   await setError(contentsPath, 410, "this node has pruned the transactions");

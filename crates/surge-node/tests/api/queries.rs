@@ -289,6 +289,31 @@ async fn pending_route_asserts_no_absence_until_the_admissions_are_read_back() {
 }
 
 #[tokio::test]
+async fn pending_routes_have_no_outputs_of_a_suspended_transaction() {
+    let fixture = Fixture::start().await;
+    let payment = fixture.network.create_payment(0);
+    fixture.write_admission(&payment, AdmissionStatus::Pending);
+    let (id, address) = (payment.id(), &fixture.network.wallet_address);
+    for is_suspended in [false, true, false] {
+        let branch = BranchView::new(&fixture.view.tip().ledger, Vec::new());
+        let admitted = std::iter::once(Some(payment.clone()));
+        let mut change =
+            PendingChange::from_admitted(fixture.view.clone().into(), branch.into(), admitted);
+        if is_suspended {
+            change = change.suspend_admitted();
+        }
+        fixture.notify(Notification::PendingChanged(change));
+        let path = format!("/pending/api/v0/addresses/{address}/utxos?order=desc&count=1");
+        let is_listed = fixture.get_json(&path).await[0]["tx_hash"] == json!(id);
+        assert_eq!(is_listed, !is_suspended);
+        let path = format!("/pending/api/v0/txs/{id}/utxos");
+        let expected = if is_suspended { 404 } else { 200 };
+        assert_eq!(fixture.get_status_code(&path).await, expected);
+        fixture.get_json(&format!("/api/v0/mempool/{id}")).await;
+    }
+}
+
+#[tokio::test]
 async fn status_claims_no_pending_details_until_the_admissions_are_read_back() {
     let mut fixture = Fixture::start().await;
     let payment = fixture.network.create_payment(0);

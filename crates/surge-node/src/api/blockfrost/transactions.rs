@@ -19,7 +19,7 @@ use super::json::{convert_metadatum, report_missing_json_form};
 use crate::api::access::Client;
 use crate::api::base_url::BaseUrlOptions;
 use crate::api::chain::Chain;
-use crate::api::error::ApiResult;
+use crate::api::error::{ApiError, ApiResult};
 use crate::api::paths::TransactionPath;
 use crate::api::routes::SharedState;
 use crate::api::state::QueryClass;
@@ -213,6 +213,12 @@ pub async fn list_transaction_outputs(
         let transaction =
             transaction.map_or_else(|| find_included(&chain, id), |found| Ok(Some(found)))?;
         let mut query = chain.state.begin_pending_query(&pending);
+        // An SDK would take its outputs for unspent, although the lists of addresses omit them.
+        if (query.describe_transaction(id)).is_some_and(|detail| detail.is_suspended) {
+            return Err(ApiError::not_found(format!(
+                "transaction {id} is suspended; see /api/v0/mempool/{id}"
+            )));
+        }
         let spenders = list_created(&chain, id, transaction.as_deref())
             .into_iter()
             .filter_map(|(reference, _)| Some((reference.index, query.find_spender(&reference)?)))

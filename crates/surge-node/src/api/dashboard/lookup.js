@@ -122,6 +122,8 @@ function describePending({ stage, tracked, suspended, conflict }) {
 async function describeTransaction(id) {
   const report = await fetchJson(`v1/transactions/${id}`);
   const describeNotation = (notation) => [createElement("details", {}, createElement("summary", {}, "CBOR and metadata"), createElement("pre", {}, notation))];
+  const fetchSuspended = () => fetchOnce(`api/v0/mempool/${id}`).then(({ tx, inputs, outputs }) => ({ inputs, outputs, fees: tx.fees }));
+  const fetchContents = () => (report.suspended ? fetchSuspended() : fetchOnce(`pending/api/v0/txs/${id}/utxos`));
   const describeContents = async ({ inputs, outputs, fees }) => [
     createFields({ [inputs.every((input) => input.collateral) ? "Collateral taken" : "Fee"]: formatAda(fees) }),
     createHeading("Inputs"),
@@ -138,7 +140,7 @@ async function describeTransaction(id) {
       Id: createCode(id),
       Block: report.block_hash && createElement("span", {}, linkBlock(report.block_height), `, at depth ${formatCount(report.depth)}`),
     }),
-    ...(report.status === "expired" ? [] : await fetchOnce(`pending/api/v0/txs/${id}/utxos`).then(describeContents, describeMissingData)),
+    ...(report.status === "expired" ? [] : await fetchContents().then(describeContents, describeMissingData)),
   ];
 }
 

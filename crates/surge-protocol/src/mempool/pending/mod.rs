@@ -85,6 +85,18 @@ impl PendingChange {
             inclusion_latencies: Vec::new(),
         }
     }
+
+    /// Marks the transactions of [`Self::from_admitted`] as suspended.
+    pub fn suspend_admitted(mut self) -> Self {
+        for tracked in self
+            .tracked
+            .iter_mut()
+            .filter_map(|(_, tracked)| tracked.as_mut())
+        {
+            tracked.visibility = Visibility::Spendable;
+        }
+        self
+    }
 }
 
 /// An observer's copy of what admission reads.
