@@ -1,5 +1,7 @@
 //! The counters and gauges of [`Mempool`].
 
+use std::time::Duration;
+
 use foldhash::HashSet;
 
 use super::{
@@ -10,6 +12,9 @@ use super::{
     selection::BACKLOG_BLOCK_COUNT,
 };
 use crate::{Metric, metric::list_metrics};
+
+/// Wait from which the node recommends more than the minimum fee.
+const MAX_MINIMUM_FEE_WAIT: Duration = Duration::from_secs(MAX_WAIT.as_secs() / 4);
 
 impl Mempool {
     /// Returns the surplus per byte that reaches the next ranking blocks while no EB is certified, or else 0.
@@ -29,6 +34,15 @@ impl Mempool {
                 .get_outbidding_surplus(),
             false => 0,
         }
+    }
+
+    /// Returns whether the node needs pools to bundle its transactions, and those refuse or delay the
+    /// minimum fee. Its own wait is short as long as it has few clients.
+    fn has_overloaded_pools(&self) -> bool {
+        let waits = &self.flow.lane.waits;
+        !self.bundler.has_stake
+            && (waits.get_common_floor() > FeeLevel::default()
+                || waits.get_median_drain_wait() >= MAX_MINIMUM_FEE_WAIT)
     }
 
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
@@ -57,8 +71,9 @@ impl Mempool {
             .max(flow.ordinary_level())
             .max(flow.lane.waits.get_common_floor());
         let is_saturated = flow.check_admission(rank, local).is_none();
-        let surplus =
-            level.get_outbidding_surplus() * u64::from(is_saturated || wait >= MAX_WAIT / 4);
+        let needs_surplus =
+            is_saturated || wait >= MAX_MINIMUM_FEE_WAIT || self.has_overloaded_pools();
+        let surplus = level.get_outbidding_surplus() * u64::from(needs_surplus);
         let fee_per_byte = (surplus.max(self.compute_body_surplus()))
             .saturating_add(self.get_parameters().ledger.fee_per_byte);
         metrics.extend(list_metrics! {

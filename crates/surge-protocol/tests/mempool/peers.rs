@@ -532,3 +532,34 @@ fn inbound_pools_cannot_raise_the_recommended_fee_of_a_node_with_three_dialed_po
         "inbound peers changed mempool_fee_per_byte"
     );
 }
+
+/// Returns a node without stake or clients, whose six pools send `report`.
+pub fn create_idle_gateway(network: &TestNetwork, report: WaitReport) -> TestNode {
+    let mut node = TestNode::with_key(network, &network.wallet_key);
+    report_from_pools(network, &mut node, 6, 0..6, report);
+    node.advance_seconds(2);
+    node
+}
+
+#[test]
+fn an_idle_gateway_recommends_a_fee_that_its_overloaded_pools_admit() {
+    let network = create_slow_network();
+    let min_fee_per_byte = network.genesis.parameters.ledger.fee_per_byte;
+    // Pools that refuse only the minimum fee report no floor.
+    for (floor_surplus, drain_wait_ms, expected_range) in
+        [(0, 0, 0..1), (0, 6_000, 1..100), (1_000, 0, 1_000..1_100)]
+    {
+        let report = WaitReport {
+            floor_surplus,
+            ordinary_surplus: floor_surplus,
+            drain_wait_ms,
+            ..WaitReport::default()
+        };
+        let node = create_idle_gateway(&network, report);
+        let surplus = node.get_metric("mempool_fee_per_byte") - min_fee_per_byte;
+        assert!(
+            expected_range.contains(&surplus),
+            "surplus is {surplus} after {report:?}"
+        );
+    }
+}
