@@ -345,7 +345,7 @@ pub struct CommitteeSeat {
 
 /// Fees in lovelace. A transaction of `size` bytes should pay the greater of
 /// `min_fee_constant + min_fee_per_byte * size` and `recommended_fee_per_byte * size`. One with
-/// scripts or large inputs should pay its own minimum fee and
+/// scripts, certificates, withdrawals or large inputs should pay its own minimum fee and
 /// `recommended_surplus_per_byte * (size + input_bytes / 6 + steps / steps_per_byte)`, where
 /// `input_bytes` is the size of the outputs that it spends or reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

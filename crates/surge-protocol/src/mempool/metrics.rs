@@ -36,6 +36,28 @@ impl Mempool {
         }
     }
 
+    /// Returns the least surplus per byte with which a transaction that needs the resources of `rank`
+    /// is halfway between the wait of the highest fee and a refusal. It is 0 if every fee is refused.
+    fn compute_resource_surplus(&self, rank: Rank) -> u64 {
+        let predict_wait =
+            |level| (self.flow).predict_resource_wait(Rank { level, ..rank }, self.local.sizes());
+        // Cheaper admissions count half, so even the highest fee waits.
+        let min_wait = predict_wait(FeeLevel::MAX);
+        let is_sufficient =
+            |surplus| predict_wait(FeeLevel::from_surplus(surplus)) < (min_wait + MAX_WAIT) / 2;
+        if min_wait >= MAX_WAIT || is_sufficient(0) {
+            return 0;
+        }
+        let (mut insufficient_surplus, mut sufficient_surplus) = (0, u64::MAX);
+        while sufficient_surplus - insufficient_surplus > 1 {
+            match insufficient_surplus.midpoint(sufficient_surplus) {
+                surplus if is_sufficient(surplus) => sufficient_surplus = surplus,
+                surplus => insufficient_surplus = surplus,
+            }
+        }
+        sufficient_surplus
+    }
+
     /// Returns whether the node needs pools to bundle its transactions, and those refuse or delay the
     /// minimum fee. Its own wait is short as long as it has few clients.
     fn has_overloaded_pools(&self) -> bool {
@@ -74,13 +96,23 @@ impl Mempool {
         let needs_surplus =
             is_saturated || wait >= MAX_MINIMUM_FEE_WAIT || self.has_overloaded_pools();
         let surplus = level.get_outbidding_surplus() * u64::from(needs_surplus);
-        let fee_per_byte = (surplus.max(self.compute_body_surplus()))
-            .saturating_add(self.get_parameters().ledger.fee_per_byte);
+        let surplus = surplus.max(self.compute_body_surplus());
+        let body_surplus = self.compute_resource_surplus(Rank {
+            is_ranking_only: true,
+            ..rank
+        });
+        let script_surplus = self.compute_resource_surplus(Rank {
+            has_scripts: true,
+            ..rank
+        });
+        let fee_per_byte = surplus.saturating_add(self.get_parameters().ledger.fee_per_byte);
         metrics.extend(list_metrics! {
             /// Admitted transactions that are neither included nor expired
             mempool_pending_transactions: pending_count as u64,
             /// Fee per byte, beyond the constant fee, that avoids a long wait or a refusal
             mempool_fee_per_byte: fee_per_byte,
+            /// Fee per byte, beyond the minimum, that does so for scripts and certificates too
+            mempool_surplus_per_byte: surplus.max(body_surplus).max(script_surplus),
             /// Admitted transactions that wait for release
             mempool_queued_bytes: local.queued_bytes,
             /// Queued bytes that may precede a newly admitted transaction

@@ -335,3 +335,62 @@ fn a_burst_of_rising_fees_bypasses_neither_admission_nor_release() {
         node.get_sealed_ids().len()
     );
 }
+
+/// Offers 1,000 transactions of 1 to 1.5 times the minimum fee, which no block takes. `byte_count`
+/// is what the manual's formula counts for one of them, beyond its size.
+fn assert_recommended_surplus_is_admitted(
+    byte_count: u64,
+    begin_transaction: impl Fn(&TestNetwork, usize) -> surge_ledger::TransactionBuilder,
+) {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let create_bid = |index, fee_percent| {
+        network.sign_transaction(begin_transaction(&network, index).set_fee_percent(fee_percent))
+    };
+    assert_eq!(node.get_metric("mempool_surplus_per_byte"), 0);
+    for index in 0..1_000 {
+        if node
+            .submit_transaction(&create_bid(index, 100 + index as u64 % 50))
+            .is_err()
+        {
+            break;
+        }
+        node.advance_step();
+    }
+    let minimum = create_bid(1_000, 100);
+    let result = node.submit_transaction(&minimum);
+    assert!(
+        matches!(result, Err(SubmitError::Overloaded { .. })),
+        "{result:?}"
+    );
+    let surplus =
+        node.get_metric("mempool_surplus_per_byte") * (minimum.size() as u64 + byte_count);
+    let fee_percent = 100 + (100 * surplus).div_ceil(minimum.fee());
+    assert!(fee_percent < 200, "fee_percent is {fee_percent}");
+    (node.submit_transaction(&create_bid(1_000, fee_percent)))
+        .expect("the recommended fee was refused");
+    assert_eq!(
+        node.get_metric("mempool_fee_per_byte"),
+        network.genesis.parameters.ledger.fee_per_byte
+    );
+}
+
+#[test]
+fn the_recommended_surplus_is_admitted_during_a_backlog_for_ranking_blocks() {
+    assert_recommended_surplus_is_admitted(0, |network, index| {
+        crate::dependencies::add_registration(network.begin_payment(index), network).pad_to(5_000)
+    });
+}
+
+#[test]
+fn the_recommended_surplus_is_admitted_during_a_backlog_of_scripts() {
+    let units = surge_ledger::ExUnits {
+        memory: 1_000_000,
+        steps: 10_000_000_000,
+    };
+    let script = surge_ledger::costly::CostlyScript::create_succeeding(units);
+    let byte_count = units.steps / surge_protocol::mempool::STEPS_PER_BYTE;
+    assert_recommended_surplus_is_admitted(byte_count, |network, index| {
+        script.add_to(network.begin_payment(index), network.funds[index].0)
+    });
+}

@@ -146,8 +146,10 @@ pub async fn get_fees(State(state): SharedState) -> ApiResult<Json<Fees>> {
         min_fee_constant: parameters.fee_constant,
         min_fee_per_byte: parameters.fee_per_byte,
         recommended_fee_per_byte: priority_fee.unwrap_or(parameters.fee_per_byte),
-        recommended_surplus_per_byte: marginal_fee
-            .map_or(0, |fee| fee.saturating_sub(parameters.fee_per_byte)),
+        recommended_surplus_per_byte: (state
+            .metrics
+            .get_protocol_metric("mempool_surplus_per_byte"))
+        .unwrap_or(0),
         steps_per_byte: surge_protocol::mempool::STEPS_PER_BYTE,
     }))
 }
