@@ -21,6 +21,7 @@ history that is two epochs ahead returns in the one round of the first nominatio
 `reset_pool_follows_others_to_a_history_that_is_epochs_ahead` reproduces that, as an expected failure. No fix was built, for lack of time: the node would have to verify the old
 history's proofs epoch by epoch without applying them.
 Protocol version 1 has no nomination, and so no middle stage: `reset_pool_of_version_1_does_not_return_after_it_voted_for_a_new_block` is an expected failure.
+Storing the pool's own vote as that stage is not enough, by argument: pools of version 1 on the old history vote for a newer block than the old target, so the node would not count them, and would never follow them back.
 
 **Tests.** `reset_pool_leaves_a_new_nominee_only_once_no_quorum_can_have_justified_it`, `shorter_history_returns_after_the_first_new_certificate` and
 `nomination_of_the_returning_history_starts_no_cool_down`. All failed before. The tester's scripts pass. With the crash one round earlier, the pool that had the
