@@ -12,4 +12,4 @@
 
 **Test.** `an_idle_gateway_recommends_a_fee_that_its_overloaded_pools_admit` fails without the fix.
 
-**Open.** Such a node still admits a lower fee until its own queue has aged. Applying the common floor at any wait was rejected by argument, and not tried: relays have no stake either, and their floors count for their peers. A floor falls by only 1/64 per report unless most nodes have room, so a mesh of relays would refuse the minimum fee for about two minutes after an overload. A fix needs a floor that is enforced but not reported, and there was no time to simulate that. `an_idle_gateway_refuses_a_fee_below_the_floor_of_its_pools` is an expected failure.
+**Open.** Such a node still admits a lower fee until its own queue has aged. Applying the common floor at any wait was rejected by argument, and not tried: relays have no stake either, and their floors count for their peers. A floor falls by only 1/64 per report unless most nodes have room, so a mesh of relays would refuse the minimum fee for about two minutes after an overload. A floor that is enforced but not reported avoids that, but lets a majority of the dialed peers stop an idle node from admitting anything, even if another pool would take it. That was not built either. `an_idle_gateway_refuses_a_fee_below_the_floor_of_its_pools` is an expected failure.

@@ -37,3 +37,14 @@ Each spend also traversed all its descendants, so a chain took quadratic work an
 ## Open
 
 Urgent spends still overtake, and so do the later ones of ten chained pairs, whose 20 s run concurrently. A complete fix must order readers in the producer's selection, for which there was no time. `an_urgent_spend_lands_after_the_reader_in_its_batch` is an expected failure.
+
+## A failed attempt to release held spends at once
+
+A held spend is unknown to other nodes, so a later rival with the same keys can land instead. `a_spend_that_follows_a_reader_reaches_other_nodes_before_a_later_rival` is an expected failure.
+
+A prototype removed the wait at the entry node. Instead, a producer skipped every spender of an output until it had selected the readers that preceded a spend of the same origin. That test then passed, and an EB took the reader and the spend, not the rival. It was discarded, because it brought two worse faults back:
+
+- A producer that had the spend's bundle, but not yet the reader's, selected the spend, so the reader would expire. A producer of an earlier release would always do so.
+- `an_eb_omits_the_readers_of_an_output_whose_spend_needs_a_ranking_block` failed, which guards against readers that starve a spend. A bundle does not name its clients, so a producer cannot tell a client's own readers from a stranger's.
+
+So a spend that any producer can select may overtake its readers, and one that none can select may lose to a rival. Ending both needs a dependency in the bundle that every producer honours, which is a new wire format. The wait stays: it costs only a client that signs two spends of one output, and either of those could win before too.
