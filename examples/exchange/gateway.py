@@ -14,15 +14,22 @@ from fees import add_fee_surplus
 REQUEST_TIMEOUT_S = 30
 STATUS_TIMEOUT_S = 600
 POLL_INTERVAL_S = 1
+# A proxy answers these, without Retry-After, while its node is down.
+PROXY_STATUS_CODES = (502, 503, 504)
 
 
 @contextlib.contextmanager
 def suppress_transient_errors() -> Iterator[None]:
-    """Suppresses a failed connection, and an error response with Retry-After."""
+    """Suppresses a failed connection, also behind a proxy, and an error with Retry-After."""
     try:
         yield
     except requests.RequestException as error:
-        if error.response is not None and "Retry-After" not in error.response.headers:
+        response = error.response
+        if not (
+            response is None
+            or response.status_code in PROXY_STATUS_CODES
+            or "Retry-After" in response.headers
+        ):
             raise
 
 
@@ -77,7 +84,9 @@ class Gateway:
         while time.monotonic() < deadline:
             url = f"{self.url}/v1/transactions/{transaction_id}"
             # An error body has no `status`: the node is catching up or has not seen the id yet.
-            report: dict[str, Any] = requests.get(url, timeout=REQUEST_TIMEOUT_S).json()
+            report: dict[str, Any] = {}
+            with suppress_transient_errors():
+                report = requests.get(url, timeout=REQUEST_TIMEOUT_S).json()
             if report.get("status") == "confirmed":
                 return report
             if report.get("final"):
