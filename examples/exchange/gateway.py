@@ -84,14 +84,13 @@ class Gateway:
         while time.monotonic() < deadline:
             url = f"{self.url}/v1/transactions/{transaction_id}"
             # An error body has no `status`: the node is catching up or has not seen the id yet.
-            report: dict[str, Any] = {}
             with suppress_transient_errors():
-                report = requests.get(url, timeout=REQUEST_TIMEOUT_S).json()
-            if report.get("status") == "confirmed":
-                return report
-            if report.get("final"):
-                reason = report.get("reason", "a script failed and its collateral was taken")
-                raise RuntimeError(f"transaction {transaction_id} {report['status']}: {reason}")
+                report: dict[str, Any] = requests.get(url, timeout=REQUEST_TIMEOUT_S).json()
+                if report.get("status") == "confirmed":
+                    return report
+                if report.get("final"):
+                    reason = report.get("reason", "a script failed and its collateral was taken")
+                    raise RuntimeError(f"transaction {transaction_id} {report['status']}: {reason}")
             time.sleep(POLL_INTERVAL_S)
         raise TimeoutError(f"{transaction_id} is not confirmed after {STATUS_TIMEOUT_S} s")
 
