@@ -147,6 +147,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn record_behind_a_symbolic_link_is_written_to_its_target() {
+        let directory = tempfile::tempdir().unwrap();
+        let [link, target] = ["link", "volume/record"].map(|name| SigningRecordFile {
+            genesis_hash: Hash32::default(),
+            path: directory.path().join(name),
+        });
+        std::os::unix::fs::symlink("volume/record", &link.path).unwrap();
+        // A volume that is not mounted must not pass for a missing record.
+        link.open_record().unwrap_err();
+        fs::create_dir(directory.path().join("volume")).unwrap();
+        let mut record = link.open_record().unwrap();
+        record.cool_down_end_round = 7;
+        link.write_record(&record).unwrap();
+        assert_eq!(target.read_record().unwrap(), record);
+        assert!(link.path.is_symlink());
+    }
+
+    #[test]
     fn record_starts_empty_persists_and_is_refused_when_corrupt() {
         let directory = tempfile::tempdir().unwrap();
         let file = SigningRecordFile {
