@@ -1,8 +1,9 @@
 """Lucid Evolution and Mesh build, sign and submit transactions."""
 
+import pycardano as cardano
 import pytest
-from gateway import Gateway
-from support import ACCEPTING_SCRIPT, run_script
+from gateway import Gateway, Wallet
+from support import ACCEPTING_SCRIPT, ADA, run_script
 
 
 @pytest.mark.parametrize("script", ["mesh.js", "lucid.js", "mesh_plutus.js", "lucid_plutus.js"])
@@ -15,3 +16,18 @@ def test_sdk_locks_spends_and_mints(devnet, script):
     )
     settlement_id = output.split()[-1]
     assert Gateway(devnet.urls[2]).wait_for_confirmation(settlement_id)["depth"] >= 2
+
+
+MESH_ENCODING_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Mesh cannot encode the script, and hides the error"
+)
+
+
+@pytest.mark.parametrize("slot", [1_000, pytest.param(2**64 - 1, marks=MESH_ENCODING_FAILURE)])
+def test_mesh_lists_a_wallet_with_any_reference_script(devnet, slot):
+    gateway, address = Gateway(devnet.urls[1]), Wallet().address
+    builder = gateway.begin_transaction(devnet.faucet)
+    for script in (None, cardano.InvalidHereAfter(slot)):
+        builder.add_output(cardano.TransactionOutput(address, 5 * ADA, script=script))
+    gateway.wait_for_confirmation(gateway.submit_transaction(builder, devnet.faucet))
+    assert int(run_script("mesh_outputs.js", NODE_URL=gateway.url, ADDRESS=str(address))) == 2
