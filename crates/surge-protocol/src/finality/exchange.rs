@@ -1,10 +1,14 @@
 //! Exchanges checkpoint certificates with peers, and verifies theirs.
 
+use std::collections::BTreeMap;
+
 use surge_consensus::{CertificateError, CheckpointCertificate, CheckpointLink, Height, Timestamp};
 use surge_crypto::codec;
 
 use super::{
-    Finality, FinalityMessage, catch_up::find_max_provable_height, get_committee,
+    Finality, FinalityMessage,
+    catch_up::{ProofSearch, find_max_provable_height},
+    get_committee, get_max_snapshot_index,
     history_filter::is_in_view,
 };
 use crate::limits::sync::REQUEST_INTERVAL;
@@ -36,6 +40,7 @@ pub(super) struct Peer {
     nomination: Option<CheckpointCertificate>,
     /// The newest reply to a proof request.
     proof: Option<CheckpointCertificate>,
+    proof_search: ProofSearch,
     is_reading_proof: bool,
     next_serve_time: Timestamp,
 }
@@ -108,6 +113,7 @@ impl Finality {
             }
             FinalityMessage::Proof(proof) => {
                 state.proof = proof.map(|boxed| *boxed);
+                (state.proof_search).record_reply(effects.now, state.proof.as_ref());
                 self.catch_up.record_reply(effects.now, peer);
             }
         }
@@ -151,7 +157,13 @@ impl Finality {
         }
     }
 
-    pub(super) fn request_older_proof(&mut self, effects: &mut Effects, view: &ChainView) {
+    /// `is_chain_executed` tells whether `view` ends at the adopted tip.
+    pub(super) fn request_older_proof(
+        &mut self,
+        effects: &mut Effects,
+        view: &ChainView,
+        is_chain_executed: bool,
+    ) {
         let is_unverifiable = |CheckpointCertificate { link, .. }: &CheckpointCertificate| {
             self.durable.is_advanced_by(link)
                 && !self.is_obsolete(view, link)
@@ -170,7 +182,22 @@ impl Finality {
         let missing_height = self
             .get_missing_height()
             .filter(|&height| height < self.finalized().height);
-        let peers = self.peers.iter().filter(|(_, peer)| {
+        // Otherwise the node has blocks to fetch or execute, or every peer's chain extends its own.
+        let may_be_on_dead_fork = is_chain_executed
+            && missing_height.is_none()
+            && is_in_view(view, self.finalized())
+            && self.finalized().height < view.tip().height;
+        let search_heights = BTreeMap::from_iter(self.peers.iter().filter_map(|(id, peer)| {
+            let certificates = peer.iter_status().filter(|certificate| {
+                may_be_on_dead_fork
+                    && certificate.link.target.snapshot_index > get_max_snapshot_index(view)
+                    && is_unverifiable(certificate)
+            });
+            let heights = certificates.map(|certificate| certificate.link.source.height);
+            Some((*id, proved_height + 1..heights.max()?.saturating_add(1)))
+        }));
+        let peers = (self.peers.iter()).filter(|(id, _)| !search_heights.contains_key(id));
+        let peers = peers.filter(|(_, peer)| {
             missing_height.is_some() || needs_older_proof || peer.iter_status().any(is_unverifiable)
         });
         let requests = peers.filter_map(|(id, peer)| {
@@ -182,6 +209,11 @@ impl Finality {
         });
         let requests = Vec::from_iter(requests);
         self.catch_up.request_proof(effects, requests.into_iter());
+        for (id, heights) in search_heights {
+            if let Some(peer) = self.peers.get_mut(&id) {
+                (peer.proof_search).request_proof(effects, view, id, peer.proof.as_ref(), heights);
+            }
+        }
     }
 
     fn is_useful(&self, view: &ChainView, link: &CheckpointLink) -> bool {

@@ -438,7 +438,7 @@ impl Finality {
             }
         }
         self.verify_next_certificate(effects, view);
-        self.request_older_proof(effects, view);
+        self.request_older_proof(effects, view, unexecuted_slots.is_empty());
     }
 
     /// Appends this component's gauges.

@@ -14,6 +14,7 @@ mod history_reset;
 mod known_issues;
 mod malformed;
 mod nomination;
+mod proof_search;
 mod readiness;
 mod repair;
 mod required_blocks;
