@@ -2,6 +2,7 @@
 
 import copy
 import dataclasses
+import logging
 from typing import Any, cast
 
 import pycardano as cardano
@@ -12,6 +13,8 @@ MAX_SURPLUS_PER_BYTE = 5_000
 SIZE_MARGIN_BYTES = 200
 # The bytes of spent and read outputs that count as one byte of the transaction.
 INPUT_BYTES_PER_BYTE = 6
+
+logger = logging.getLogger(__name__)
 
 
 class SurplusContext:
@@ -28,19 +31,40 @@ class SurplusContext:
         return getattr(self.context, name)
 
 
-def add_fee_surplus(
+def sign_transaction(
+    builder: cardano.TransactionBuilder, key: cardano.SigningKey, change_address: cardano.Address
+) -> cardano.Transaction:
+    """Balances and signs `builder`. Raises `UTxOSelectionException` if it lacks collateral."""
+    try:
+        transaction = builder.build_and_sign([key], change_address=change_address)
+    except ValueError as error:
+        # pycardano has no exception class for insufficient collateral.
+        if "collateral" not in str(error):
+            raise
+        raise cardano.UTxOSelectionException(str(error)) from error
+    max_input_count = builder.context.protocol_param.max_collateral_inputs
+    if len(builder.collaterals) > max_input_count:
+        raise cardano.UTxOSelectionException(f"the collateral needs over {max_input_count} inputs")
+    return transaction
+
+
+def sign_with_recommended_fee(
     builder: cardano.TransactionBuilder,
     key: cardano.SigningKey,
     change_address: cardano.Address,
     fees: Any,
-) -> None:
-    """Makes `builder` pay the surplus that `fees`, the answer of /v1/fees, recommends."""
-    surplus_per_byte = min(fees["recommended_surplus_per_byte"], MAX_SURPLUS_PER_BYTE)
+) -> cardano.Transaction:
+    """Returns a transaction with the surplus that `fees`, the answer of /v1/fees, recommends.
+
+    It has the minimum fee if the wallet cannot cover that surplus or its collateral.
+    """
+    # Earlier releases recommend no surplus.
+    surplus_per_byte = min(fees.get("recommended_surplus_per_byte", 0), MAX_SURPLUS_PER_BYTE)
     if not surplus_per_byte:
-        return
+        return sign_transaction(builder, key, change_address)
     # Building adds the change to a builder, so a copy determines the size and the steps.
     draft = copy.deepcopy(builder, {id(builder.context): builder.context})
-    transaction = draft.build_and_sign([key], change_address=change_address)
+    transaction = sign_transaction(draft, key, change_address)
     resolved = [*draft.inputs, *draft.reference_inputs]
     input_bytes = sum(
         len(entry.output.to_cbor()) for entry in resolved if isinstance(entry, cardano.UTxO)
@@ -56,3 +80,8 @@ def add_fee_surplus(
     )
     context = SurplusContext(builder.context, surplus_per_byte * byte_count)
     builder.context = cast(cardano.ChainContext, context)
+    try:
+        return sign_transaction(builder, key, change_address)
+    except (cardano.UTxOSelectionException, cardano.InvalidTransactionException):
+        logger.warning("%s cannot afford the recommended fee, and pays the minimum", change_address)
+        return transaction

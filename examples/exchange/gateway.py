@@ -9,7 +9,7 @@ from typing import Any
 
 import pycardano as cardano
 import requests
-from fees import add_fee_surplus
+from fees import sign_with_recommended_fee
 
 REQUEST_TIMEOUT_S = 30
 STATUS_TIMEOUT_S = 600
@@ -69,8 +69,8 @@ class Gateway:
 
     def submit_transaction(self, builder: cardano.TransactionBuilder, wallet: Wallet) -> str:
         """Balances and signs `builder` with `wallet`, and returns the pending transaction's id."""
-        add_fee_surplus(builder, wallet.key, wallet.address, self.get_json("/v1/fees"))
-        transaction = builder.build_and_sign([wallet.key], change_address=wallet.address)
+        fees = self.get_json("/v1/fees")
+        transaction = sign_with_recommended_fee(builder, wallet.key, wallet.address, fees)
         return str(self.context.submit_tx(transaction))
 
     def pay_value(self, sender: Wallet, receiver: cardano.Address, value: cardano.Value) -> str:

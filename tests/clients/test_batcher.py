@@ -116,13 +116,8 @@ def test_leaves_a_gateway_that_answers_503_to_submissions(devnet, monkeypatch):
 def test_settles_at_the_recommended_fee_up_to_a_limit(devnet, monkeypatch, surplus_per_byte):
     exchange = create_exchange(devnet.faucet, devnet.urls[0])
     exchange.market.place_order(exchange.trader, 10, 5 * ADA)
-    get_json, fees = Gateway.get_json, exchange.market.gateway.get_json("/v1/fees")
-    fees["recommended_surplus_per_byte"] = surplus_per_byte
-
-    def report_overload(gateway, path, **parameters):
-        return fees if path == "/v1/fees" else get_json(gateway, path, **parameters)
-
-    monkeypatch.setattr(Gateway, "get_json", report_overload)
+    fees = exchange.market.gateway.get_json("/v1/fees")
+    replace_fees(monkeypatch, {**fees, "recommended_surplus_per_byte": surplus_per_byte})
     batcher = Batcher(exchange.batcher, exchange.pool, [devnet.urls[0]])
     transaction_id = batcher.settle_next_batch(TIMEOUT_S)
     gateway = exchange.market.gateway
@@ -152,3 +147,58 @@ def test_keeps_its_batch_after_an_overload(devnet, monkeypatch):
     assert batcher.settle_next_batch(TIMEOUT_S) is None
     assert batcher.settle_next_batch(TIMEOUT_S)
     assert exchange.market.list_open_orders() == []
+
+
+def create_batcher(devnet, exchange, output_lovelace):
+    """Returns a batcher whose wallet has one output for each element of `output_lovelace`."""
+    gateway, wallet = exchange.market.gateway, exchange.batcher
+    builder = cardano.TransactionBuilder(gateway.context)
+    for output in gateway.list_spendable_outputs(wallet.address):
+        builder.add_input(output)
+    for lovelace in output_lovelace:
+        builder.add_output(cardano.TransactionOutput(wallet.address, lovelace))
+    transaction = builder.build_and_sign([wallet.key], exchange.trader.address)
+    gateway.wait_for_confirmation(str(gateway.context.submit_tx(transaction)))
+    return Batcher(wallet, exchange.pool, [devnet.urls[0]])
+
+
+def replace_fees(monkeypatch, fees):
+    get_json = Gateway.get_json
+
+    def get_json_with_fees(gateway, path, **parameters):
+        return fees if path == "/v1/fees" else get_json(gateway, path, **parameters)
+
+    monkeypatch.setattr(Gateway, "get_json", get_json_with_fees)
+
+
+@pytest.mark.parametrize("output_lovelace", [[10 * ADA], [30 * ADA], [4 * ADA] * 12])
+def test_settles_with_a_wallet_that_cannot_afford_the_recommended_fee(
+    devnet, monkeypatch, output_lovelace
+):
+    """The wallets lack the fee, the collateral, and a collateral within the input limit."""
+    exchange = create_exchange(devnet.faucet, devnet.urls[0])
+    place_confirmed_orders(exchange)
+    batcher = create_batcher(devnet, exchange, output_lovelace)
+    fees = exchange.market.gateway.get_json("/v1/fees")
+    replace_fees(monkeypatch, {**fees, "recommended_surplus_per_byte": 5_000})
+    transaction_id = batcher.settle_next_batch(TIMEOUT_S)
+    assert transaction_id
+    exchange.market.gateway.wait_for_confirmation(transaction_id)
+    assert exchange.market.list_open_orders() == []
+
+
+def test_keeps_running_until_its_wallet_covers_the_minimum_collateral(devnet):
+    exchange = create_exchange(devnet.faucet, devnet.urls[0])
+    place_confirmed_orders(exchange)
+    batcher = create_batcher(devnet, exchange, [3 * ADA])
+    assert batcher.settle_next_batch(TIMEOUT_S) is None
+    value = cardano.Value(20 * ADA)
+    exchange.market.gateway.pay_value(exchange.trader, exchange.batcher.address, value)
+    settle_until_landed(batcher, devnet.urls[0], 3)
+
+
+def test_settles_at_a_release_that_recommends_no_surplus(devnet, monkeypatch):
+    replace_fees(monkeypatch, {})
+    exchange = create_exchange(devnet.faucet, devnet.urls[0])
+    exchange.market.place_order(exchange.trader, 10, 5 * ADA)
+    assert Batcher(exchange.batcher, exchange.pool, [devnet.urls[0]]).settle_next_batch(TIMEOUT_S)
