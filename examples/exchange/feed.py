@@ -1,6 +1,5 @@
 """Follows the spendable outputs of some addresses on a node's pending feed, without polling."""
 
-import itertools
 import logging
 import queue
 import threading
@@ -106,27 +105,12 @@ class FeedGateway(Gateway):
         return fields["address"] in self.addresses and "reference_script_hash" not in fields
 
     def _read_chain_outputs(self, block_hash: str) -> None:
-        try:
-            self._read_pages("/v1", block_hash)
-        except requests.HTTPError as error:
-            if error.response is None or "Surge-Unknown-Order" not in error.response.headers:
-                raise
-            # The node lacks the chain order until it has backfilled the blocks that it skipped.
-            self._read_pages("/by-reference/v1", block_hash)
-
-    def _read_pages(self, prefix: str, block_hash: str) -> None:
-        self.chain_outputs = {}
-        for address in self.addresses:
-            for page in itertools.count(1):
-                path = f"{prefix}/addresses/{address}/utxos"
-                rows = self.get_json(path, block=block_hash, count=PAGE_SIZE, page=page)
-                self.chain_outputs.update(
-                    decode_output(row["transaction_id"], row)
-                    for row in rows
-                    if self._is_listed(row)
-                )
-                if len(rows) < PAGE_SIZE:
-                    break
+        self.chain_outputs = dict(
+            decode_output(row["transaction_id"], row)
+            for address in self.addresses
+            for row in self.list_rows(f"/v1/addresses/{address}/utxos", PAGE_SIZE, block=block_hash)
+            if self._is_listed(row)
+        )
 
 
 def apply_transaction(

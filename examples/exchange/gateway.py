@@ -1,6 +1,7 @@
 """One surge node: pycardano's own Blockfrost client, and the /v1 routes that it lacks."""
 
 import contextlib
+import itertools
 import json
 import time
 from collections.abc import Iterator
@@ -9,11 +10,13 @@ from typing import Any
 
 import pycardano as cardano
 import requests
+from blockfrost.utils import ApiError, convert_json_to_object
 from fees import sign_with_recommended_fee
 
 REQUEST_TIMEOUT_S = 30
 STATUS_TIMEOUT_S = 600
 POLL_INTERVAL_S = 1
+BLOCKFROST_PAGE_SIZE = 100
 # A proxy answers these, without Retry-After, while its node is down.
 PROXY_STATUS_CODES = (502, 503, 504)
 
@@ -51,11 +54,23 @@ class Gateway:
         self.url = url
         # Under /pending, the SDK sees the outputs of the network's pending transactions.
         self.context = cardano.BlockFrostChainContext("surge", base_url=f"{url}/pending/api")
+        # The SDK's own pagination discards the headers of an error, which `list_rows` needs.
+        self.context.api.address_utxos = self._list_blockfrost_outputs
 
     def get_json(self, path: str, **parameters: str | int) -> Any:
         response = requests.get(self.url + path, parameters, timeout=REQUEST_TIMEOUT_S)
         response.raise_for_status()
         return response.json()
+
+    def list_rows(self, path: str, page_size: int, **parameters: str | int) -> list[Any]:
+        """Returns all pages of the outputs at `path`, by reference if the chain order is unknown."""
+        try:
+            return self._read_pages(path, page_size, parameters)
+        except requests.HTTPError as error:
+            if error.response is None or "Surge-Unknown-Order" not in error.response.headers:
+                raise
+            # The node lacks the chain order until it has backfilled the blocks that it skipped.
+            return self._read_pages(f"/by-reference{path}", page_size, parameters)
 
     def list_spendable_outputs(self, address: cardano.Address) -> list[cardano.UTxO]:
         """Returns the outputs that `address` has once the pending transactions land."""
@@ -124,6 +139,24 @@ class Gateway:
         for message in self._read_messages(path, addresses):
             if b"data" in message:
                 yield json.loads(message[b"data"])
+
+    def _read_pages(self, path: str, page_size: int, parameters: dict[str, str | int]) -> list[Any]:
+        rows: list[Any] = []
+        for page in itertools.count(1):
+            page_rows = self.get_json(path, count=page_size, page=page, **parameters)
+            rows.extend(page_rows)
+            if len(page_rows) < page_size:
+                break
+        return rows
+
+    def _list_blockfrost_outputs(self, address: str, **_: Any) -> Any:
+        """Returns and raises what `BlockFrostApi.address_utxos` does with `gather_pages`."""
+        path = f"/pending/api/v0/addresses/{address}/utxos"
+        try:
+            rows = self.list_rows(path, BLOCKFROST_PAGE_SIZE)
+        except requests.HTTPError as error:
+            raise ApiError(error.response) from error
+        return convert_json_to_object(rows)  # type: ignore[no-untyped-call]
 
     def _read_messages(self, path: str, addresses: list[str]) -> Iterator[dict[bytes, bytes]]:
         url, body = self.url + path, {"addresses": addresses}

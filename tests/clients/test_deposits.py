@@ -5,6 +5,7 @@ import itertools
 import json
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pycardano
 import pytest
@@ -41,7 +42,7 @@ def create_ledger(monkeypatch, deposits, on_request, sends_positions=True):
         return contextlib.nullcontext(response)
 
     monkeypatch.setattr(requests, "post", open_feed)
-    monkeypatch.setattr(pycardano, "BlockFrostChainContext", lambda *_, **__: None)
+    monkeypatch.setattr(pycardano, "BlockFrostChainContext", Mock())
     monkeypatch.setattr(Gateway, "get_json", lambda *_: {"confirmed": {"height": len(deposits)}})
     return DepositLedger(Gateway("unused"), ":memory:")
 

@@ -1,6 +1,7 @@
 """The outputs with which the example's feed starts, against a scripted node."""
 
 import json
+from unittest.mock import Mock
 
 import pycardano
 import pytest
@@ -29,7 +30,7 @@ def test_reads_every_output_at_a_node_that_lacks_the_chain_order(monkeypatch, kn
 
     monkeypatch.setattr("feed.PAGE_SIZE", 2)
     monkeypatch.setattr(requests, "get", get_page)
-    monkeypatch.setattr(pycardano, "BlockFrostChainContext", lambda *_, **__: None)
+    monkeypatch.setattr(pycardano, "BlockFrostChainContext", Mock())
     monkeypatch.setattr(FeedGateway, "_receive_events", lambda _: None)
     gateway = FeedGateway("unused", [address])
     gateway.events.put({"type": "baseline", "hash": "00" * 32})
