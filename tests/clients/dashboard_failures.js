@@ -34,6 +34,16 @@ await testDashboard(async ({ page, waitForText, submitForm, expectLookup }) => {
       await submitForm("API token", " new ");
       assert.deepEqual([(await request).url(), (await request).headers().authorization], [`${PAGE_URL}v1/status`, "Bearer new"]);
     },
+    async checkUnknownOrder() {
+      await setResponse("addresses/addr_test1x", { amount: [{ unit: "lovelace", quantity: "7000000" }] });
+      await page.route(/addresses\/addr_test1x\/utxos/, (route) =>
+        route.request().url().includes("/by-reference/")
+          ? route.fulfill({ json: [output] })
+          : route.fulfill({ status: 503, headers: { "Surge-Unknown-Order": "true" }, json: { status_code: 503, message: "the chain order is unknown" } }),
+      );
+      await expectLookup("addr_test1x", /Unspent outputs|Not available yet/);
+      assert.match(await page.locator("#result").innerText(), new RegExp(`7.000000 ada.*by reference.*${FIRST_ID}#0`, "si"));
+    },
     async checkMissingLatency() {
       await setResponse("v1/activity", { endorser_blocks: [], peers: [] });
       await waitForText("#summary", "none included since the start");

@@ -22,7 +22,7 @@ export async function fetchPath(path, retryCount = 0) {
     return fetchPath(path, retryCount + 1);
   }
   const body = await response.json().catch(() => ({ message: `A proxy answered ${response.status} in place of the node.` }));
-  throw Object.assign(new Error(body.message), { status: body.status_code });
+  throw Object.assign(new Error(body.message), { status: body.status_code, isOrderUnknown: response.headers.has("surge-unknown-order") });
 }
 
 /** Whether `error` says nothing about the requested object. */

@@ -21,6 +21,8 @@ const cache = new Map();
 let lastRequestId = 0;
 // The fragment whose result is open, the function that described it, and the time of that answer.
 let openResult = null;
+// The addresses whose chain order the node lacked. All their pages stay sorted by reference, so that they form one list.
+const referenceOrderAddresses = new Set();
 
 /** Fetches `path` again only when `version` changes. */
 async function fetchOnce(path, fetchBody = fetchJson, version = "") {
@@ -168,11 +170,24 @@ function describeAccount(account) {
   return [createFields({ Stake: formatAda(account.stake), Rewards: formatAda(account.rewards), Pool: account.pool_id && linkId(account.pool_id) })];
 }
 
+/** Returns a page of the outputs of `address`, newest first, or by reference if the node lacks the chain order. */
+async function fetchOutputPage(address, page, fetchAtTip) {
+  const isByReference = referenceOrderAddresses.has(address);
+  const path = `${isByReference ? "by-reference/" : ""}api/v0/addresses/${address}/utxos?order=desc&count=${PAGE_SIZE}&page=${page}`;
+  try {
+    return { outputs: await fetchAtTip(path), isByReference };
+  } catch (error) {
+    if (isByReference || !error.isOrderUnknown) throw error;
+    referenceOrderAddresses.add(address);
+    return fetchOutputPage(address, page, fetchAtTip);
+  }
+}
+
 async function describeAddress(address, page) {
   // A balance reads every output of the address, so it is fetched once per block.
   const { tip, synced } = await fetchJson("v1/status");
   const fetchAtTip = (path) => fetchOnce(path, fetchJson, `${tip.hash} ${synced}`);
-  const outputs = await fetchAtTip(`api/v0/addresses/${address}/utxos?order=desc&count=${PAGE_SIZE}&page=${page}`);
+  const { outputs, isByReference } = await fetchOutputPage(address, page, fetchAtTip);
   const isAccount = address.startsWith("stake");
   const summaryPath = `${isAccount ? "v1/accounts" : "api/v0/addresses"}/${address}`;
   const summary = isAccount ? fetchAtTip(summaryPath).catch(ignoreAbsence).then(describeAccount) : fetchAtTip(summaryPath).then(describeBalance);
@@ -182,7 +197,8 @@ async function describeAddress(address, page) {
     createElement("h2", {}, "Address"),
     createCode(address),
     ...(await summary.catch(handleError)),
-    createHeading("Unspent outputs, newest first"),
+    createHeading(`Unspent outputs, ${isByReference ? "by reference" : "newest first"}`),
+    ...(isByReference ? [createNote("The node lacked their chain order during a backfill, so every page, from the first, now has this order.")] : []),
     createOutputList(outputs, (output) => createLink(output.tx_hash, createCode(`${output.tx_hash}#${output.output_index}`))),
     createPager(address, page, outputs.length === PAGE_SIZE),
   ];
