@@ -51,6 +51,11 @@ takes an estimated three times the outage during a surge, and for good if no pee
 itself, unless its base URL has `/by-reference`. During a backfill, a page costs up to four more lookups, and a sort of the address's skipped outputs if it
 misses the cache. A page by reference scans and sorts the whole list. Those were not measured.
 
+**Still open.** That cost is a known issue. A reviewing tester, a model, saw Mesh list 0 of 160 outputs at a ready node process, which the second exception had prevented.
+The tester rates that as worse for Mesh than the mixed orders, because it needs only one node and no restart. By the argument above, a node cannot avoid both. The
+[command, the example and the dashboard](bug-payment-fails-during-backfill.md) fall back to the order by reference, but an unmodified SDK does not.
+Removing the exceptions moved four tests to `/by-reference`. Their expectations for the default order are expected failures in `paging::known_issues`.
+
 **Tests.** `paging` in `surge-node/tests/api`. With the first fix, `pages_of_two_nodes_under_one_block_form_one_list_during_a_backfill`
 omitted 4 of 20 outputs. With the exceptions, these failed:
 `blockfrost_pages_that_start_during_a_backfill_form_one_list_across_a_restart`,

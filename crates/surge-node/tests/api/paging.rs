@@ -448,3 +448,99 @@ async fn pages_of_a_node_whose_backfill_has_stalled_form_one_list_with_the_chain
         assert_eq!(omitted_count, 0, "pages in two orders omit outputs");
     }
 }
+
+/// A ready node serves every page in the default order during a backfill.
+mod known_issues {
+    use super::*;
+
+    async fn require_page(
+        fixture: &Fixture,
+        prefix: &str,
+        page: usize,
+        query: &str,
+    ) -> Vec<OutputReference> {
+        let references = fixture.try_get_page(prefix, page, query).await;
+        references.expect("a page in the default order gets 503")
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "a page in the default order gets 503")]
+    async fn default_pages_under_one_block_form_one_list_across_a_stalled_backfill_and_a_restart() {
+        let mut fixture = Fixture::start().await;
+        let blocks = fixture.skip_payments();
+        fixture.set_problems([Problem::BackfillStalled(1)]);
+        let query = format!("&block={}", fixture.view.tip().hash);
+        let first = require_page(&fixture, "/v1", 1, "").await;
+        for block in &blocks {
+            fixture.backfill_block(block).await;
+            let second = require_page(&fixture, "/v1", 2, &query).await;
+            assert_eq!(count_omitted([&first, &second], &blocks), 0);
+            fixture = fixture.restart().await;
+            assert_eq!(require_page(&fixture, "/v1", 2, &query).await, second);
+            assert_eq!(require_page(&fixture, "/v1", 1, &query).await, first);
+        }
+    }
+
+    /// Mesh reads a 503 as an empty wallet.
+    #[tokio::test]
+    #[should_panic(expected = "a page in the default order gets 503")]
+    async fn default_pages_without_a_block_keep_the_order_of_their_first_page() {
+        for prefix in ["/api/v0", "/pending/api/v0"] {
+            let mut fixture = Fixture::start().await;
+            let blocks = fixture.skip_payments();
+            let first = require_page(&fixture, prefix, 1, "").await;
+            for block in &blocks {
+                fixture.backfill_block(block).await;
+                fixture.include_transactions(&[]);
+                let second = require_page(&fixture, prefix, 2, "").await;
+                assert_eq!(count_omitted([&first, &second], &blocks), 0, "{prefix}");
+            }
+            // Another list of the same client starts, and the first one continues.
+            let other_first = require_page(&fixture, prefix, 1, "").await;
+            let second = require_page(&fixture, prefix, 2, "").await;
+            for first in [&first, &other_first] {
+                assert_eq!(count_omitted([first, &second], &blocks), 0, "{prefix}");
+            }
+            for (page, block) in [(1, &blocks[1]), (2, &blocks[0])] {
+                let expected = Vec::from_iter(list_created(block).into_iter().rev());
+                assert_eq!(require_page(&fixture, "/v1", page, "").await, expected);
+            }
+        }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "a page in the default order gets 503")]
+    async fn a_node_whose_backfill_has_stalled_serves_every_default_page() {
+        let mut fixture = Fixture::start().await;
+        let blocks = fixture.skip_payments();
+        fixture.set_problems([Problem::BackfillStalled(1)]);
+        for prefix in PREFIXES {
+            let first = require_page(&fixture, prefix, 1, "").await;
+            fixture.include_transactions(&[]);
+            let second = require_page(&fixture, prefix, 2, "").await;
+            assert_eq!(count_omitted([&first, &second], &blocks), 0, "{prefix}");
+        }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "a page in the default order gets 503")]
+    async fn a_second_stall_changes_no_default_page_of_an_earlier_block() {
+        let mut fixture = Fixture::start().await;
+        let blocks = fixture.skip_payments();
+        fixture.set_problems([Problem::BackfillStalled(1)]);
+        let during_stall = require_page(&fixture, "/v1", 2, "&block=2").await;
+        fixture.set_problems([]);
+        fixture.backfill_block(&blocks[0]).await;
+        fixture.include_transactions(&[]);
+        let after_stall = require_page(&fixture, "/v1", 2, "&block=3").await;
+        fixture.set_problems([Problem::BackfillStalled(2)]);
+        assert_eq!(
+            require_page(&fixture, "/v1", 2, "&block=3").await,
+            after_stall
+        );
+        assert_eq!(
+            require_page(&fixture, "/v1", 2, "&block=2").await,
+            during_stall
+        );
+    }
+}
