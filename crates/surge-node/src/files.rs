@@ -1,6 +1,7 @@
 //! The genesis file and the key file.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::{MetadataExt, PermissionsExt},
@@ -9,7 +10,8 @@ use std::{
 
 use serde::de::DeserializeOwned;
 use surge_consensus::{ChainConfig, NodeKeys};
-use surge_ledger::Slot;
+use surge_crypto::bls;
+use surge_ledger::{PoolId, Slot};
 use tempfile::NamedTempFile;
 
 use crate::NodeError;
@@ -47,9 +49,23 @@ pub fn read_keys(path: &Path) -> Result<NodeKeys, NodeError> {
     Ok(keys)
 }
 
-/// Reads the keys with which the node is about to run, and archives their voting keys.
-pub(crate) fn load_keys(path: &Path) -> Result<NodeKeys, NodeError> {
-    let keys = read_keys(path)?;
+/// The voting keys that this process has loaded. It may hold the only intact copy of one.
+pub(crate) type LoadedVotingKeys = BTreeMap<PoolId, Vec<bls::SecretKey>>;
+
+/// Reads the keys with which the node is about to run, adds the voting keys of its pool in
+/// `loaded_keys`, and archives them all.
+pub(crate) fn load_keys(
+    path: &Path,
+    loaded_keys: &mut LoadedVotingKeys,
+) -> Result<NodeKeys, NodeError> {
+    let mut keys = read_keys(path)?;
+    if let Some(pool) = &mut keys.pool {
+        let earlier_keys = loaded_keys.entry(pool.pool_id).or_default();
+        let public_keys = Vec::from_iter(pool.voting_keys.iter().map(bls::SecretKey::public_key));
+        earlier_keys.retain(|key| !public_keys.contains(&key.public_key()));
+        earlier_keys.append(&mut pool.voting_keys);
+        pool.voting_keys = earlier_keys.clone();
+    }
     // A full disk or a read-only secret mount must not stop a pool from voting.
     if let Some(Err(error)) = keys
         .pool

@@ -101,7 +101,11 @@ mod tests {
             let mut keys: NodeKeys = generate_pool(&[pool_seed; 32], 1).keys;
             keys.pool.as_mut().unwrap().voting_keys = vec![create_key(key_seed)];
             write_keys(&path, &keys).unwrap();
-            let actual = load_keys(&path).unwrap().pool.unwrap().voting_keys;
+            let actual = load_keys(&path, &mut Default::default())
+                .unwrap()
+                .pool
+                .unwrap()
+                .voting_keys;
             let expected = expected_seeds
                 .iter()
                 .map(|&seed| create_key(seed).public_key());
@@ -117,7 +121,10 @@ mod tests {
         let directory = get_archive_directory(keys_file, pool);
         let key_path = get_key_path(&directory, &pool.voting_keys[0]);
         write_keys(keys_file, &keys).unwrap();
-        (load_keys(keys_file).unwrap(), key_path)
+        (
+            load_keys(keys_file, &mut Default::default()).unwrap(),
+            key_path,
+        )
     }
 
     #[test]
@@ -132,7 +139,7 @@ mod tests {
         // A read error can be transient, so it is no proof of damage.
         fs::remove_file(&key_path).unwrap();
         fs::create_dir(&key_path).unwrap();
-        assert!(load_keys(&path).is_err());
+        assert!(load_keys(&path, &mut Default::default()).is_err());
     }
 
     #[test]
@@ -142,7 +149,7 @@ mod tests {
         let (_, key_path) = install_voting_key(&path, 1);
         let expected = fs::read(&key_path).unwrap();
         fs::write(&key_path, []).unwrap();
-        load_keys(&path).unwrap();
+        load_keys(&path, &mut Default::default()).unwrap();
         assert_eq!(fs::read(&key_path).unwrap(), expected);
     }
 }

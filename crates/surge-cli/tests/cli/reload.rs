@@ -106,27 +106,69 @@ fn a_reload_without_a_usable_relay_fails() {
 }
 
 #[test]
-fn an_automatic_restart_keeps_the_running_configuration_after_a_failed_reload() {
+fn an_automatic_restart_keeps_the_running_configuration() {
+    for (old_text, new_text, expected_problem) in [
+        ("data_directory", "unknown_key", "reload_failed"),
+        ("\"data\"", "\"other-data\"", "restart_required"),
+    ] {
+        let workspace = Workspace::new();
+        let (mut node, wait_for_problems) = start_pool(&workspace, "");
+        wait_for_problems("[]");
+        let config = fs::read_to_string(workspace.get_path("pool/config.toml")).unwrap();
+        workspace.write_file("pool/config.toml", &config.replace(old_text, new_text));
+        send_signal(node.id().into(), Signal::HUP);
+        wait_for_problems(expected_problem);
+
+        // After a failed write, the node reopens its store, finds the damage and restarts.
+        let (pid, limit) = (Some(Pid::from_child(&node)), getrlimit(Resource::Fsize));
+        // The signing record stays below this size, so it is a write of the store that fails.
+        let current = Some(4_096);
+        prlimit(pid, Resource::Fsize, Rlimit { current, ..limit }).unwrap();
+        wait_for_problems("disk_full");
+        fs::remove_file(workspace.get_path("pool/data/store/outputs/manifest")).unwrap();
+        prlimit(pid, Resource::Fsize, limit).unwrap();
+        wait_until("the node has set its store aside", || {
+            assert_eq!(node.try_wait().unwrap(), None);
+            assert!(!workspace.get_path("pool/other-data").exists());
+            workspace.get_path("pool/data/store.corrupt").exists()
+        });
+        wait_for_problems(expected_problem);
+        node.kill().unwrap();
+        node.wait().unwrap();
+    }
+}
+
+#[test]
+fn a_reload_keeps_a_running_voting_key_whose_archived_copy_is_damaged() {
     let workspace = Workspace::new();
     let (mut node, wait_for_problems) = start_pool(&workspace, "");
     wait_for_problems("[]");
-    workspace.write_file("pool/config.toml", "unknown_key = 1");
-    send_signal(node.id().into(), Signal::HUP);
-    wait_for_problems("reload_failed");
+    let find_entry = |directory| {
+        fs::read_dir(directory)
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap()
+            .path()
+    };
+    let key_path = find_entry(find_entry(workspace.get_path("pool/voting-keys")));
+    let expected = fs::read(&key_path).unwrap();
+    fs::write(&key_path, "damaged").unwrap();
 
-    // After a failed write, the node reopens its store, finds the damage and restarts.
-    let (pid, limit) = (Some(Pid::from_child(&node)), getrlimit(Resource::Fsize));
-    // The signing record stays below this size, so it is a write of the store that fails.
-    let current = Some(4_096);
-    prlimit(pid, Resource::Fsize, Rlimit { current, ..limit }).unwrap();
-    wait_for_problems("disk_full");
-    fs::remove_file(workspace.get_path("pool/data/store/outputs/manifest")).unwrap();
-    prlimit(pid, Resource::Fsize, limit).unwrap();
-    wait_until("the node has set its store aside", || {
-        assert_eq!(node.try_wait().unwrap(), None);
-        workspace.get_path("pool/data/store.corrupt").exists()
-    });
-    wait_for_problems("reload_failed");
+    workspace.run("pool create --dir other", 0);
+    let mut keys = workspace.read_json("pool/keys.json");
+    keys["pool"]["voting_keys"] =
+        workspace.read_json("other/keys.json")["pool"]["voting_keys"].take();
+    workspace.write_file("pool/keys.json", &keys.to_string());
+    let config = fs::read_to_string(workspace.get_path("pool/config.toml")).unwrap();
+    workspace.write_file(
+        "pool/config.toml",
+        &format!("retained_block_count = 9\n{config}"),
+    );
+    send_signal(node.id().into(), Signal::HUP);
+    // This problem shows that the reload has ended.
+    wait_for_problems("restart_required");
+    assert_eq!(fs::read(&key_path).unwrap(), expected);
     node.kill().unwrap();
     node.wait().unwrap();
 }

@@ -31,8 +31,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
-use surge_protocol::{Event, Node, Problem, ProtocolLimits, StateMachine, votes::VoteCache};
+use surge_protocol::{Event, Node, ProtocolLimits, StateMachine, votes::VoteCache};
 use surge_storage::{Database, StorageError};
 use tokio::{
     net::TcpListener,
@@ -44,7 +45,7 @@ use tokio::{
 use self::{
     disk::DiskWriter,
     event_loop::{EventLoop, Input},
-    reload::RunningConfig,
+    reload::RunningSettings,
     signature_log::SignatureLog,
 };
 use crate::{
@@ -83,26 +84,16 @@ impl Default for DriverHooks {
 /// Runs a node until SIGINT or SIGTERM. It starts again if its store turns out to be corrupt, or
 /// its clock was far ahead.
 pub fn run_node(config_file: &Path, hooks: DriverHooks) -> Result<(), NodeError> {
-    let running_config = RunningConfig::default();
+    let running = Arc::new(Mutex::new(RunningSettings {
+        config: NodeConfig::load(config_file)?,
+        problems: Vec::new(),
+        voting_keys: Default::default(),
+    }));
     loop {
+        let config = running.lock().config.clone();
         let runtime = crate::reactor::build_runtime()?;
-        let start_instance = |config: NodeConfig, problems| {
-            let reload_state = (running_config.clone(), problems);
-            Instance::start(config_file, &config, reload_state, &hooks, &runtime)
-                .map(|instance| (instance, config))
-        };
-        let previous_config = running_config.lock().clone();
-        let result = NodeConfig::load(config_file).map_err(NodeError::from)
-            .and_then(|config| start_instance(config, Vec::new()))
-            .or_else(|error| {
-                // Nobody has asked for this start, so the file may be one that a reload refuses.
-                let Some(config) = previous_config else {
-                    return Err(error);
-                };
-                tracing::error!(%error, "cannot restart from the configuration file; using the previous settings");
-                start_instance(config, vec![Problem::ReloadFailed])
-            })
-            .and_then(|(instance, config)| instance.run(&config));
+        let result = Instance::start(config_file, &config, &running, &hooks, &runtime)
+            .and_then(|instance| instance.run(&config));
         runtime.shutdown_timeout(API_SHUTDOWN_TIMEOUT);
         match result? {
             Exit::Stopped => return Ok(()),
@@ -197,13 +188,13 @@ impl Instance {
     fn start(
         config_file: &Path,
         config: &NodeConfig,
-        (running_config, reload_problems): (RunningConfig, Vec<Problem>),
+        running: &Arc<Mutex<RunningSettings>>,
         hooks: &DriverHooks,
         runtime: &Runtime,
     ) -> Result<Self, NodeError> {
         let _context = runtime.enter();
         let hangups = signal(SignalKind::hangup())?;
-        let keys = files::load_keys(&config.keys_file)?;
+        let keys = files::load_keys(&config.keys_file, &mut running.lock().voting_keys)?;
         let (socket, listener) = bind_sockets(config, runtime)?;
         let local_address = socket.local_address;
         let mut resolver = settings::Resolver::default();
@@ -262,9 +253,8 @@ impl Instance {
             shared.metrics.clone(),
         );
         let (api_config, api_config_receiver) = watch::channel(config.api.clone());
-        *running_config.lock() = Some(config.clone());
         let reloader = reload::Reloader {
-            running_config,
+            running: running.clone(),
             config_file: config_file.into(),
             config: config.clone(),
             chain: chain.clone(),
@@ -273,7 +263,7 @@ impl Instance {
             resolver,
             api_config,
         };
-        tokio::spawn(reloader.run(shared.clone(), hangups, reload_problems));
+        tokio::spawn(reloader.run(shared.clone(), hangups));
         spawn_api(api_config_receiver, listener, api.clone(), shared.clone())?;
         tokio::spawn(tasks::forward_submissions(shared.clone(), submissions));
         tokio::spawn(tasks::forward_damaged_heights(

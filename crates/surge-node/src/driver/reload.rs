@@ -15,11 +15,16 @@ use crate::{NodeConfig, NodeError, api::ApiConfig, files, get_time, metrics::Met
 /// Names are resolved this often, which covers both failures and changed records.
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(15);
 
-/// The settings in effect, including reloaded ones. They outlive an automatic restart.
-pub type RunningConfig = Arc<Mutex<Option<NodeConfig>>>;
+/// What outlives an automatic restart, which must apply no change that a reload has not applied.
+pub struct RunningSettings {
+    pub config: NodeConfig,
+    /// Those of the last reload.
+    pub problems: Vec<Problem>,
+    pub voting_keys: files::LoadedVotingKeys,
+}
 
 pub struct Reloader {
-    pub running_config: RunningConfig,
+    pub running: Arc<Mutex<RunningSettings>>,
     pub config_file: PathBuf,
     pub config: NodeConfig,
     pub chain: Arc<ChainConfig>,
@@ -31,12 +36,7 @@ pub struct Reloader {
 
 impl Reloader {
     /// Reports what a reload has not applied as problems, until the next reload.
-    pub(super) async fn run(
-        mut self,
-        shared: Arc<Shared>,
-        mut hangups: Signal,
-        mut problems: Vec<Problem>,
-    ) {
+    pub(super) async fn run(mut self, shared: Arc<Shared>, mut hangups: Signal) {
         let send_problem = |problem: &Problem, is_present| {
             let problem = problem.clone();
             shared.send_event(Event::HostProblem {
@@ -44,6 +44,9 @@ impl Reloader {
                 is_present,
             });
         };
+        let mut problems = self.running.lock().problems.clone();
+        // A start loads the keys, whatever their certificate.
+        problems.retain(|problem| !matches!(problem, Problem::CertificateNotLoaded { .. }));
         problems
             .iter()
             .for_each(|problem| send_problem(problem, true));
@@ -60,6 +63,7 @@ impl Reloader {
                     tracing::error!(%error, "cannot reload; nothing has changed");
                     vec![Problem::ReloadFailed]
                 });
+                self.running.lock().problems = problems.clone();
                 if problems.is_empty() {
                     tracing::info!("reloaded the pool keys, API tokens and peer addresses");
                 }
@@ -78,11 +82,11 @@ impl Reloader {
 
     fn reload_files(&mut self, shared: &Shared) -> Result<Vec<Problem>, NodeError> {
         let config = NodeConfig::load(&self.config_file)?;
-        let keys = files::load_keys(&self.config.keys_file)?;
+        let keys = files::load_keys(&self.config.keys_file, &mut self.running.lock().voting_keys)?;
         self.resolver
             .resolve_new_config(&config.peers, self.local_address)?;
         let mut unapplied = apply_config(&mut self.config, &config);
-        *self.running_config.lock() = Some(self.config.clone());
+        self.running.lock().config = self.config.clone();
         self.api_config.send_replace(self.config.api.clone());
 
         let mut problems = Vec::new();
