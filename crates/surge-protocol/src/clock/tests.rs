@@ -22,6 +22,8 @@ struct Fixture {
     justified_time: Timestamp,
     /// The weight and the clock offset in milliseconds of each peer.
     peers: Vec<(PeerWeight, i64)>,
+    /// The peer that answers with [`ClockMessage::SuspectReport`].
+    suspect_peer: Option<PeerId>,
     is_restart_requested: bool,
 }
 
@@ -61,6 +63,7 @@ impl Fixture {
             total_stake: 100,
             justified_time: Timestamp::default(),
             peers: peers.collect(),
+            suspect_peer: None,
             is_restart_requested: false,
         }
     }
@@ -79,10 +82,11 @@ impl Fixture {
                 .set_wall_time(shift_time(self.true_time, offset_ms));
             while let Some(output) = self.effects.poll_output() {
                 if let Output::Send { peer, .. } = output {
-                    let report = ClockMessage::Report(shift_time(
-                        self.true_time,
-                        self.peers[peer.0 as usize].1,
-                    ));
+                    let time = shift_time(self.true_time, self.peers[peer.0 as usize].1);
+                    let report = match self.suspect_peer == Some(peer) {
+                        true => ClockMessage::SuspectReport(time),
+                        false => ClockMessage::Report(time),
+                    };
                     self.clock.handle_message(&mut self.effects, peer, report);
                 } else {
                     self.is_restart_requested |= matches!(output, Output::Restart);
@@ -194,20 +198,23 @@ fn peer_lead_needs_over_a_tenth_of_the_stake() {
 
 #[test]
 fn step_is_reported_to_peers_only_once_it_has_lasted_as_long_as_its_size() {
-    let mut fixture = Fixture::new(0, &[(70, true, 0)]);
-    for (duration_s, expected_offset_ms) in [(99, 0), (2, 100_000)] {
-        fixture.run_for(duration_s, 100_000);
-        let (clock, effects) = (&mut fixture.clock, &mut fixture.effects);
-        clock.handle_message(effects, PeerId(0), ClockMessage::Query);
-        let expected = shift_time(fixture.true_time, expected_offset_ms);
-        let expected_report = match expected_offset_ms {
-            0 => ClockMessage::SuspectReport(expected),
-            _ => ClockMessage::Report(expected),
-        };
-        assert!(matches!(
-            std::iter::from_fn(|| effects.poll_output()).last(),
-            Some(Output::Send { message: crate::Message::Clock(report), .. }) if report == expected_report
-        ));
+    for version in [ProtocolVersion::V3, ProtocolVersion::V4] {
+        let mut fixture = Fixture::new(0, &[(70, true, 0)]);
+        fixture.effects.peer_versions.insert(PeerId(0), version);
+        for (duration_s, expected_offset_ms) in [(99, 0), (2, 100_000)] {
+            fixture.run_for(duration_s, 100_000);
+            let (clock, effects) = (&mut fixture.clock, &mut fixture.effects);
+            clock.handle_message(effects, PeerId(0), ClockMessage::Query);
+            let expected = shift_time(fixture.true_time, expected_offset_ms);
+            let expected_report = match (version, expected_offset_ms) {
+                (ProtocolVersion::V4, 0) => ClockMessage::SuspectReport(expected),
+                _ => ClockMessage::Report(expected),
+            };
+            assert!(matches!(
+                std::iter::from_fn(|| effects.poll_output()).last(),
+                Some(Output::Send { message: crate::Message::Clock(report), .. }) if report == expected_report
+            ));
+        }
     }
 }
 
@@ -491,8 +498,81 @@ fn dialed_peer_of_version_1_counts_against_the_lead_of_the_others() {
     assert_eq!(fixture.clock.get_suspected_lag(), Duration::ZERO);
 }
 
+/// Returns the suspected lag of a node whose clock has `offset_ms`. It dials a relay with the same offset,
+/// whose only upstream node is 45 s ahead of both. If `dials_upstream`, it dials that node too.
+fn measure_lag_behind_relay(offset_ms: i64, dials_upstream: bool) -> Duration {
+    let upstream = (0, true, offset_ms + 45_500);
+    let mut relay = Fixture::new(offset_ms, &[upstream]);
+    relay.run_for(5, offset_ms);
+    let mut peers = vec![(0, true, offset_ms)];
+    peers.extend(dials_upstream.then_some(upstream));
+    let mut gateway = Fixture::new(offset_ms, &peers);
+    gateway.suspect_peer = relay.clock.is_time_suspect().then_some(PeerId(0));
+    gateway.run_for(5, offset_ms);
+    gateway.clock.get_suspected_lag()
+}
+
+#[test]
+fn one_fast_clock_does_not_age_the_evidence_of_a_node_with_a_correct_relay() {
+    for dials_upstream in [true, false] {
+        assert_eq!(measure_lag_behind_relay(0, dials_upstream), Duration::ZERO);
+    }
+}
+
+/// Returns the suspected lag of a node with two relays after a network-wide correction of clocks that were
+/// 20 s ahead. The second relay's clock then has `relay_offset_ms`.
+fn measure_lag_after_correction(relay_offset_ms: i64) -> Duration {
+    let mut fixture = Fixture::new(20_000, &[(0, true, 20_000); 2]);
+    fixture.run_for(1, 20_000);
+    fixture.justified_time = shift_time(fixture.true_time, 20_000);
+    fixture.run_for(1, 20_000);
+    (fixture.peers[0].1, fixture.peers[1].1) = (0, relay_offset_ms);
+    for _ in 0..30 {
+        fixture.justified_time = fixture.true_time;
+        fixture.run_for(10, 0);
+    }
+    fixture.clock.get_suspected_lag()
+}
+
+#[test]
+fn correction_of_both_relays_discards_the_certified_offset() {
+    assert_eq!(measure_lag_after_correction(0), Duration::ZERO);
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "a clock that is 45 s late does not age the evidence")]
+    fn late_node_with_a_late_relay_and_a_correct_one_ages_the_evidence() {
+        assert_eq!(
+            measure_lag_behind_relay(-45_500, true).as_secs(),
+            45,
+            "a clock that is 45 s late does not age the evidence"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "a correct clock ages the evidence")]
+    fn one_uncorrected_relay_of_two_does_not_age_the_evidence() {
+        assert_eq!(
+            measure_lag_after_correction(20_000),
+            Duration::ZERO,
+            "a correct clock ages the evidence"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "a correct clock ages the evidence")]
+    fn fast_clock_of_the_only_relay_does_not_age_the_evidence() {
+        let mut fixture = Fixture::new(0, &[(0, true, 20_000)]);
+        fixture.run_for(5, 0);
+        assert_eq!(
+            fixture.clock.get_suspected_lag(),
+            Duration::ZERO,
+            "a correct clock ages the evidence"
+        );
+    }
 
     #[test]
     #[should_panic(expected = "a pool with a correct clock cannot sign")]

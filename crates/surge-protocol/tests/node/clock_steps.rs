@@ -288,3 +288,38 @@ fn certificate_is_evidence_after_a_step_back_that_the_network_shares() {
     send_delayed_certificate(&mut harness);
     assert_eq!(harness.readiness.check_absence(), Ok(()));
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a peer resends the refutation of the genesis")]
+    fn rolling_restart_before_a_launch_clears_a_false_refutation_of_the_genesis() {
+        let [mut relay, mut gateway] = [(); 2].map(|()| Harness::new(ChainRule::Pipelined));
+        let start_time = relay.network.config.start_time - Duration::from_secs(3_600);
+        for harness in [&mut relay, &mut gateway] {
+            harness.now = start_time;
+            harness.restart_node(false, ChainPoint::from(&*harness.get_tip()));
+        }
+        let peer = relay.connect_stakeless_peer(9);
+        let message = ClockMessage::Report(start_time + Duration::from_secs(86_400)).into();
+        relay.handle_event(Event::Message { peer, message });
+        relay.run_for_ms(60_000);
+        relay.handle_event(Event::PeerDisconnected { peer });
+        gateway.run_for_ms(60_000);
+        assert_eq!(gateway.readiness.check_absence(), Ok(()));
+
+        // The restarted gateway connects to the relay, which has not restarted yet.
+        relay.chain_messages.clear();
+        relay.connect_stakeless_peer(10);
+        for (_, message) in relay.chain_messages.drain(..) {
+            gateway.send_message(message);
+        }
+        gateway.run_for_ms(60_000);
+        assert_eq!(
+            gateway.readiness.check_absence(),
+            Ok(()),
+            "a peer resends the refutation of the genesis"
+        );
+    }
+}
