@@ -15,7 +15,9 @@ Requiring a peer's `Live` instead would deadlock a launch, because each node wou
 
 **Limit.** A relay before wire version 5 forwards nothing. Late nodes of which none has reached a correct one [cannot tell that from a launch](bug-lost-record-and-clock-step.md).
 
-**Cost.** Any peer can keep the nodes of a new chain from being ready until its first votes. They sign and admit meanwhile.
+**Cost.** Any peer can keep the nodes of a new chain from being ready until its first votes. They sign and admit meanwhile. The reviewing tester showed that a rolling restart does not end this, because peers resend the refutation.
+That stays open: a node cannot tell a fast peer that has left from a correct one that has left a group of late nodes, and dropping the refutation would restore their 404.
+`rolling_restart_before_a_launch_clears_a_false_refutation_of_the_genesis` is an expected failure.
 
 **Tests.** `genesis_is_no_evidence_once_any_peer_reports_a_later_time_or_round` in `surge-protocol` failed before the first two fixes, and
 `genesis_is_no_evidence_behind_an_equally_late_relay_that_has_refuted_it` before the third.
