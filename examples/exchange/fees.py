@@ -48,6 +48,17 @@ def sign_transaction(
     return transaction
 
 
+def select_surplus_per_byte(transaction: cardano.Transaction, fees: Any) -> int:
+    """Returns the surplus in `fees` for the resources that `transaction` needs, up to the limit."""
+    body = transaction.transaction_body
+    surplus_per_byte: int = fees["recommended_surplus_per_byte"]
+    if not (transaction.transaction_witness_set.redeemer or body.certificates or body.withdraws):
+        # Both are upper bounds on the surplus of a plain payment.
+        plain_surplus_per_byte = fees["recommended_fee_per_byte"] - fees["min_fee_per_byte"]
+        surplus_per_byte = min(surplus_per_byte, plain_surplus_per_byte)
+    return min(surplus_per_byte, MAX_SURPLUS_PER_BYTE)
+
+
 def sign_with_recommended_fee(
     builder: cardano.TransactionBuilder,
     key: cardano.SigningKey,
@@ -59,12 +70,12 @@ def sign_with_recommended_fee(
     It has the minimum fee if the wallet cannot cover that surplus or its collateral.
     """
     # Earlier releases recommend no surplus.
-    surplus_per_byte = min(fees.get("recommended_surplus_per_byte", 0), MAX_SURPLUS_PER_BYTE)
-    if not surplus_per_byte:
+    if not fees.get("recommended_surplus_per_byte"):
         return sign_transaction(builder, key, change_address)
     # Building adds the change to a builder, so a copy determines the size and the steps.
     draft = copy.deepcopy(builder, {id(builder.context): builder.context})
     transaction = sign_transaction(draft, key, change_address)
+    surplus_per_byte = select_surplus_per_byte(transaction, fees)
     resolved = [*draft.inputs, *draft.reference_inputs]
     input_bytes = sum(
         len(entry.output.to_cbor()) for entry in resolved if isinstance(entry, cardano.UTxO)
