@@ -8,7 +8,7 @@
 
 **Rejected by argument.** Raising `recommended_fee_per_byte` as well would spare the clients of certificates that change. But these backlogs count declared fees, and of many registrations of one account only one pays. One client could then raise the price of every plain payment almost for free.
 
-**Cost.** The two resources share one price, so a script pays more during a backlog of certificates, and the reverse. During a backlog, each collection of metrics makes 64 predictions per resource.
+**Cost.** The two resources at first shared one price, which was [a regression](bug-unpaid-fees-set-the-surplus.md). During a backlog, each collection of metrics makes 64 predictions per resource.
 
 **Result.** In one rerun of each load on three processes, none of 33 transactions at the recommended surplus was refused. The certificates paid by the new formula.
 

@@ -52,10 +52,12 @@ def select_surplus_per_byte(transaction: cardano.Transaction, fees: Any) -> int:
     """Returns the surplus in `fees` for the resources that `transaction` needs, up to the limit."""
     body = transaction.transaction_body
     surplus_per_byte: int = fees["recommended_surplus_per_byte"]
-    if not (transaction.transaction_witness_set.redeemer or body.certificates or body.withdraws):
+    if not transaction.transaction_witness_set.redeemer:
         # Both are upper bounds on the surplus of a plain payment.
         plain_surplus_per_byte = fees["recommended_fee_per_byte"] - fees["min_fee_per_byte"]
         surplus_per_byte = min(surplus_per_byte, plain_surplus_per_byte)
+    if body.certificates or (body.withdraws and any(body.withdraws.values())):
+        surplus_per_byte = max(surplus_per_byte, fees["recommended_ranking_surplus_per_byte"])
     return min(surplus_per_byte, MAX_SURPLUS_PER_BYTE)
 
 
@@ -70,7 +72,9 @@ def sign_with_recommended_fee(
     It has the minimum fee if the wallet cannot cover that surplus or its collateral.
     """
     # Earlier releases recommend no surplus.
-    if not fees.get("recommended_surplus_per_byte"):
+    if not (
+        fees.get("recommended_surplus_per_byte") or fees.get("recommended_ranking_surplus_per_byte")
+    ):
         return sign_transaction(builder, key, change_address)
     # Building adds the change to a builder, so a copy determines the size and the steps.
     draft = copy.deepcopy(builder, {id(builder.context): builder.context})

@@ -117,6 +117,8 @@ def test_settles_at_the_recommended_fee_up_to_a_limit(devnet, monkeypatch, surpl
     exchange = create_exchange(devnet.faucet, devnet.urls[0])
     exchange.market.place_order(exchange.trader, 10, 5 * ADA)
     fees = exchange.market.gateway.get_json("/v1/fees")
+    # A withdrawal of zero needs no ranking block.
+    fees["recommended_ranking_surplus_per_byte"] = 5_000
     replace_fees(monkeypatch, {**fees, "recommended_surplus_per_byte": surplus_per_byte})
     batcher = Batcher(exchange.batcher, exchange.pool, [devnet.urls[0]])
     transaction_id = batcher.settle_next_batch(TIMEOUT_S)

@@ -26,15 +26,16 @@ def test_a_plain_payment_pays_only_its_own_price(devnet, fee_per_byte, surplus_p
     prices = {
         "recommended_fee_per_byte": fee_per_byte,
         "recommended_surplus_per_byte": surplus_per_byte,
+        "recommended_ranking_surplus_per_byte": 5_000,
     }
     # The example's size margin and the inputs can double the byte count.
     actual = measure_surplus_per_byte(gateway, builder, wallet, prices)
     assert expected <= actual <= 2 * expected + 10
 
 
-def test_a_registration_pays_the_recommended_surplus(devnet):
+def test_a_registration_pays_the_ranking_surplus(devnet):
     gateway, wallet = Gateway(devnet.urls[0]), devnet.faucet
     builder = gateway.begin_transaction(wallet)
     builder.certificates = [cardano.StakeRegistration(cardano.StakeCredential(wallet.key_hash))]
-    prices = {"recommended_surplus_per_byte": 1_000}
+    prices = {"recommended_ranking_surplus_per_byte": 1_000}
     assert measure_surplus_per_byte(gateway, builder, wallet, prices) >= 1_000

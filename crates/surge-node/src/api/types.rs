@@ -347,7 +347,8 @@ pub struct CommitteeSeat {
 /// `min_fee_constant + min_fee_per_byte * size` and `recommended_fee_per_byte * size`. One with
 /// scripts, certificates, withdrawals or large inputs should pay its own minimum fee and
 /// `recommended_surplus_per_byte * (size + input_bytes / 6 + steps / steps_per_byte)`, where
-/// `input_bytes` is the size of the outputs that it spends or reads.
+/// `input_bytes` is the size of the outputs that it spends or reads. Others can raise a surplus with
+/// fees that they never pay, so an unattended client should limit it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Fees {
     pub min_fee_constant: u64,
@@ -356,6 +357,9 @@ pub struct Fees {
     pub recommended_fee_per_byte: u64,
     /// The fee per byte beyond the minimum that currently lands in time.
     pub recommended_surplus_per_byte: u64,
+    /// Replaces `recommended_surplus_per_byte` for a transaction that only a ranking block can carry,
+    /// such as a certificate or a nonzero withdrawal. With Plutus scripts, the greater one applies.
+    pub recommended_ranking_surplus_per_byte: u64,
     /// The declared script steps that count as one byte.
     pub steps_per_byte: u64,
 }

@@ -111,8 +111,10 @@ impl Mempool {
             mempool_pending_transactions: pending_count as u64,
             /// Fee per byte, beyond the constant fee, that avoids a long wait or a refusal
             mempool_fee_per_byte: fee_per_byte,
-            /// Fee per byte, beyond the minimum, that does so for scripts and certificates too
-            mempool_surplus_per_byte: surplus.max(body_surplus).max(script_surplus),
+            /// Fee per byte, beyond the minimum, that does so for scripts too
+            mempool_surplus_per_byte: surplus.max(script_surplus),
+            /// Fee per byte, beyond the minimum, that does so for certificates and withdrawals
+            mempool_ranking_surplus_per_byte: surplus.max(body_surplus),
             /// Admitted transactions that wait for release
             mempool_queued_bytes: local.queued_bytes,
             /// Queued bytes that may precede a newly admitted transaction

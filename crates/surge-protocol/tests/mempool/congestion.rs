@@ -337,8 +337,10 @@ fn a_burst_of_rising_fees_bypasses_neither_admission_nor_release() {
 }
 
 /// Offers 1,000 transactions of 1 to 1.5 times the minimum fee, which no block takes. `byte_count`
-/// is what the manual's formula counts for one of them, beyond its size.
+/// is what the manual's formula counts for one of them, beyond its size. The backlog must raise
+/// `metric_name` and not `other_metric_name`.
 fn assert_recommended_surplus_is_admitted(
+    [metric_name, other_metric_name]: [&str; 2],
     byte_count: u64,
     begin_transaction: impl Fn(&TestNetwork, usize) -> surge_ledger::TransactionBuilder,
 ) {
@@ -347,7 +349,7 @@ fn assert_recommended_surplus_is_admitted(
     let create_bid = |index, fee_percent| {
         network.sign_transaction(begin_transaction(&network, index).set_fee_percent(fee_percent))
     };
-    assert_eq!(node.get_metric("mempool_surplus_per_byte"), 0);
+    assert_eq!(node.get_metric(metric_name), 0);
     for index in 0..1_000 {
         if node
             .submit_transaction(&create_bid(index, 100 + index as u64 % 50))
@@ -363,8 +365,8 @@ fn assert_recommended_surplus_is_admitted(
         matches!(result, Err(SubmitError::Overloaded { .. })),
         "{result:?}"
     );
-    let surplus =
-        node.get_metric("mempool_surplus_per_byte") * (minimum.size() as u64 + byte_count);
+    let surplus = node.get_metric(metric_name) * (minimum.size() as u64 + byte_count);
+    assert_eq!(node.get_metric(other_metric_name), 0);
     let fee_percent = 100 + (100 * surplus).div_ceil(minimum.fee());
     assert!(fee_percent < 200, "fee_percent is {fee_percent}");
     (node.submit_transaction(&create_bid(1_000, fee_percent)))
@@ -377,7 +379,11 @@ fn assert_recommended_surplus_is_admitted(
 
 #[test]
 fn the_recommended_surplus_is_admitted_during_a_backlog_for_ranking_blocks() {
-    assert_recommended_surplus_is_admitted(0, |network, index| {
+    let metric_names = [
+        "mempool_ranking_surplus_per_byte",
+        "mempool_surplus_per_byte",
+    ];
+    assert_recommended_surplus_is_admitted(metric_names, 0, |network, index| {
         crate::dependencies::add_registration(network.begin_payment(index), network).pad_to(5_000)
     });
 }
@@ -390,7 +396,11 @@ fn the_recommended_surplus_is_admitted_during_a_backlog_of_scripts() {
     };
     let script = surge_ledger::costly::CostlyScript::create_succeeding(units);
     let byte_count = units.steps / surge_protocol::mempool::STEPS_PER_BYTE;
-    assert_recommended_surplus_is_admitted(byte_count, |network, index| {
+    let metric_names = [
+        "mempool_surplus_per_byte",
+        "mempool_ranking_surplus_per_byte",
+    ];
+    assert_recommended_surplus_is_admitted(metric_names, byte_count, |network, index| {
         script.add_to(network.begin_payment(index), network.funds[index].0)
     });
 }

@@ -451,7 +451,7 @@ fn the_recommended_fee_is_admitted_above_the_floor_of_the_peers() {
     let bid = (100..)
         .map(|fee_percent| create_bid(&network, 400, fee_percent))
         .find(|bid| bid.fee() >= parameters.fee_constant + fee_per_byte * bid.size() as Coin);
-    let surplus_per_byte = fee_per_byte - parameters.fee_per_byte;
+    let surplus_per_byte = node.get_metric("mempool_surplus_per_byte");
     node.submit_transaction(&bid.unwrap()).unwrap();
 
     let units = surge_ledger::ExUnits {
@@ -496,8 +496,7 @@ fn the_recommended_fee_covers_the_outputs_that_a_transaction_reads() {
     node.advance_seconds(2);
     assert!(count_admitted(&mut node, 0..400) < 400);
     node.advance_step();
-    let parameters = &node.chain.tip().praos.context().parameters.ledger;
-    let surplus_per_byte = node.get_metric("mempool_fee_per_byte") - parameters.fee_per_byte;
+    let surplus_per_byte = node.get_metric("mempool_surplus_per_byte");
     let units = surge_ledger::ExUnits {
         memory: 100_000,
         steps: 10_000_000,

@@ -142,14 +142,13 @@ pub async fn get_fees(State(state): SharedState) -> ApiResult<Json<Fees>> {
     let priority_fee = marginal_fee
         .filter(|fee| *fee > parameters.fee_per_byte)
         .map(|fee| fee.saturating_add(parameters.fee_constant.div_ceil(MIN_PAYMENT_BYTES)));
+    let get_surplus = |name| state.metrics.get_protocol_metric(name).unwrap_or(0);
     Ok(Json(Fees {
         min_fee_constant: parameters.fee_constant,
         min_fee_per_byte: parameters.fee_per_byte,
         recommended_fee_per_byte: priority_fee.unwrap_or(parameters.fee_per_byte),
-        recommended_surplus_per_byte: (state
-            .metrics
-            .get_protocol_metric("mempool_surplus_per_byte"))
-        .unwrap_or(0),
+        recommended_surplus_per_byte: get_surplus("mempool_surplus_per_byte"),
+        recommended_ranking_surplus_per_byte: get_surplus("mempool_ranking_surplus_per_byte"),
         steps_per_byte: surge_protocol::mempool::STEPS_PER_BYTE,
     }))
 }
@@ -269,4 +268,32 @@ pub async fn get_account(
         }))
     };
     state.query_chain(QueryClass::Bulk, describe_account).await
+}
+
+#[cfg(test)]
+mod tests {
+    use surge_consensus::Timestamp;
+    use surge_protocol::{Metric, Notification, Readiness};
+
+    use super::*;
+    use crate::api::testing::create_state;
+
+    #[tokio::test]
+    async fn each_recommended_fee_follows_its_metric() {
+        let (state, _network, _directory) = create_state();
+        let notification = Notification::ReadinessChanged(Readiness::new([]));
+        state.handle_notification(Timestamp::from_secs(7), notification);
+        state.metrics.set_protocol_metrics(vec![
+            Metric::new("mempool_fee_per_byte", "", 1_000),
+            Metric::new("mempool_surplus_per_byte", "", 2_000),
+            Metric::new("mempool_ranking_surplus_per_byte", "", 3_000),
+        ]);
+        let Json(fees) = get_fees(State(state)).await.unwrap();
+        assert_eq!(
+            fees.recommended_fee_per_byte,
+            1_000 + fees.min_fee_constant.div_ceil(MIN_PAYMENT_BYTES)
+        );
+        assert_eq!(fees.recommended_surplus_per_byte, 2_000);
+        assert_eq!(fees.recommended_ranking_surplus_per_byte, 3_000);
+    }
 }

@@ -5,3 +5,4 @@ mod peer_reports;
 mod pending_states;
 mod readers;
 mod stalled_lane;
+mod unpaid_fees;
