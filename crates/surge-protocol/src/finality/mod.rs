@@ -340,6 +340,18 @@ impl Finality {
         }
     }
 
+    /// Stores the renewal of an incomplete reset in each round, because the pool may cast no vote.
+    fn renew_reset(&mut self, effects: &mut Effects) {
+        if let Some(reset) = &mut self.reset
+            && reset.renew_consent(self.config.get_round(effects.now))
+            && self.durable.state.justified.round <= reset.vote_end_round
+        {
+            let record = self.create_record(self.newest_proofs());
+            effects.emit(Output::WriteSigningRecord(record));
+            effects.write_urgently(Vec::new());
+        }
+    }
+
     /// Updates the signing record, which the write of the vote then makes durable.
     fn cast_reset_vote(
         &mut self,
@@ -396,10 +408,8 @@ impl Finality {
         votes: &mut VotePool,
         keys: Option<&PoolKeys>,
     ) {
-        if let Some(reset) = &mut self.reset {
-            reset.renew_consent(self.config.get_round(effects.now));
-        }
         self.rewrite_stale_record(effects, view);
+        self.renew_reset(effects);
         self.resolve_unknown_votes(effects, view);
         self.restore_lost_certificate(effects, view);
         // A vote is sent only after all earlier writes, so it may share the sync of its source's

@@ -79,11 +79,15 @@ impl Reset {
         })
     }
 
-    /// Records that the node runs in `round`, unless the reset has expired.
-    pub fn renew_consent(&mut self, round: Round) {
-        if !self.is_expired(round) {
-            self.renewal_round = self.renewal_round.map(|renewal| renewal.max(round));
+    /// Records that the node runs in `round`, unless the reset has expired. Returns whether
+    /// `renewal_round` has changed.
+    pub fn renew_consent(&mut self, round: Round) -> bool {
+        let is_renewed =
+            !self.is_expired(round) && self.renewal_round.is_some_and(|renewal| renewal < round);
+        if is_renewed {
+            self.renewal_round = Some(round);
         }
+        is_renewed
     }
 
     /// Returns whether the pool signs no reset link in `round`. It still opens those that are due.

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::BlockContent, *};
 use surge_protocol::{
-    ChainPoint, Problem, RecoveredState,
+    ChainPoint, Event, Problem, RecoveredState,
     finality::{Finality, SigningRecord},
 };
 
@@ -580,6 +580,19 @@ fn pool_with_an_expired_reset_votes_on_the_resumed_chain() {
             .problems()
             .contains(&Problem::ResetExpired)
     );
+}
+
+#[test]
+fn reset_does_not_expire_while_the_pool_runs_without_peers() {
+    for has_record in [true, false] {
+        let mut harness = reset_stopped_pool(has_record);
+        harness.restart_node(true, (&*harness.network.genesis_block).into());
+        harness.handle_event(Event::PeerDisconnected { peer: harness.peer });
+        harness.voted_links.clear();
+        harness.run_for_ms(16 * 60_000);
+        assert!(harness.voted_links.is_empty());
+        assert!(has_reset_vote_after_downtime(&mut harness, 0));
+    }
 }
 
 /// Completes the reset of a stopped pool, and confirms a new block. The pool then loses its disk, and
