@@ -425,7 +425,7 @@ impl Finality {
                 let (justified, round) =
                     (proofs.state.justified, self.config.get_round(effects.now));
                 if keys.is_some() {
-                    reset.record_signing_round(round);
+                    reset.record_signing_round(justified, round);
                 }
                 reset.count_old_votes(effects, view, justified, votes);
                 self.rounds.is_reset_vote_due = reset.is_vote_due(justified, round);

@@ -107,11 +107,15 @@ impl Reset {
 
     /// Lowers `vote_end_round` to the round before `round`, in which the pool may sign.
     ///
-    /// The clock of the start is not used for that, because no peer has checked it yet.
-    pub fn record_signing_round(&mut self, round: Round) {
-        let lost_round = (self.lost_certificate.as_ref()).map_or(0, |lost| lost.link.target.round);
+    /// The clock of the start is not used for that, because no peer has checked it yet. `round` may be
+    /// late too, so a certificate that the pool already has does not end its reset votes.
+    pub fn record_signing_round(&mut self, justified: Checkpoint, round: Round) {
+        let known_round = (self.deferred_certificates.iter())
+            .chain(self.lost_certificate.as_deref())
+            .map(|certificate| certificate.link.target.round)
+            .fold(justified.round, Ord::max);
         let previous_round = round.saturating_sub(1).max(self.consent_round);
-        self.vote_end_round = self.vote_end_round.min(previous_round.max(lost_round));
+        self.vote_end_round = self.vote_end_round.min(previous_round.max(known_round));
     }
 
     /// Returns whether the node opens the reset link in `round`, in place of the ordinary one.

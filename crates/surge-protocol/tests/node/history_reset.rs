@@ -595,6 +595,29 @@ fn reset_does_not_expire_while_the_pool_runs_without_peers() {
     }
 }
 
+#[test]
+fn start_with_a_clock_before_the_stored_certificate_does_not_end_the_reset_votes() {
+    let (mut harness, blocks) = create_confirmed_chain();
+    let (late_time, tip) = (harness.now, ChainPoint::from(&*blocks[4]));
+    harness.run_rounds(20);
+    certify_last_vote(&mut harness);
+    let (correct_time, backup) = (harness.now, std::mem::take(&mut harness.disk));
+    harness.restart_node(false, tip);
+    harness.disk = backup;
+    harness.signing_record = SigningRecord::default();
+    let round = harness.network.config.get_round(correct_time);
+    harness.signing_record.reset_history(Some(round));
+
+    harness.now = late_time;
+    harness.restart_node(true, tip);
+    harness.run_rounds(5);
+    assert!(harness.readiness.may_sign());
+    harness.run_until(correct_time);
+    harness.voted_links.clear();
+    harness.run_rounds(6);
+    assert!(harness.voted_links.iter().any(CheckpointLink::is_reset));
+}
+
 /// Completes the reset of a stopped pool, and confirms a new block. The pool then loses its disk, and
 /// is reset again.
 fn resume_and_reset_again(harness: &mut Harness, keeps_record: bool) {
