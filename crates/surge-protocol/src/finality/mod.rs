@@ -229,7 +229,7 @@ impl Finality {
         (self.rounds.cool_down_round > nomination_round).then_some(Problem::CoolDown)
     }
 
-    /// Reports a pool that casts no checkpoint vote, because its reset expired before a quorum completed it.
+    /// Reports a pool that casts no reset vote, because its reset expired before a quorum completed it.
     pub fn find_expired_reset(&self, now: Timestamp) -> Option<Problem> {
         (self.reset.as_ref()?)
             .is_vote_prevented_by_expiry(self.justified(), self.config.get_round(now))

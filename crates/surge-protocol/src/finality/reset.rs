@@ -98,11 +98,9 @@ impl Reset {
         })
     }
 
-    /// Returns whether the pool can cast neither kind of vote in `round`, because the reset has expired.
+    /// Returns whether the pool withholds its reset votes in `round`, because the reset has expired.
     pub fn is_vote_prevented_by_expiry(&self, justified: Checkpoint, round: Round) -> bool {
-        self.is_expired(round)
-            && justified.round <= self.vote_end_round
-            && self.is_ordinary_vote_unsafe(justified)
+        self.is_expired(round) && justified.round <= self.vote_end_round
     }
 
     /// Lowers `vote_end_round` to the round before `round`, in which the pool may sign.

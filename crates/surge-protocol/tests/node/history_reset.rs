@@ -618,6 +618,20 @@ fn start_with_a_clock_before_the_stored_certificate_does_not_end_the_reset_votes
     assert!(harness.voted_links.iter().any(CheckpointLink::is_reset));
 }
 
+#[test]
+fn pool_that_lacks_no_history_reports_its_expired_reset_until_the_chain_resumes() {
+    let (mut harness, blocks) = create_confirmed_chain();
+    let round = harness.network.config.get_round(harness.now);
+    harness.signing_record.reset_history(Some(round));
+    harness.now += Duration::from_secs(16 * 60);
+    harness.restart_node(true, ChainPoint::from(&*blocks[4]));
+    harness.run_rounds(4);
+    assert!((harness.readiness.problems()).contains(&Problem::ResetExpired));
+    certify_last_vote(&mut harness);
+    harness.run_rounds(1);
+    assert!(!(harness.readiness.problems()).contains(&Problem::ResetExpired));
+}
+
 /// Completes the reset of a stopped pool, and confirms a new block. The pool then loses its disk, and
 /// is reset again.
 fn resume_and_reset_again(harness: &mut Harness, keeps_record: bool) {
