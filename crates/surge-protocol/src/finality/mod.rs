@@ -231,8 +231,11 @@ impl Finality {
 
     /// Reports a pool that casts no reset vote, because its reset expired before a quorum completed it.
     pub fn find_expired_reset(&self, now: Timestamp) -> Option<Problem> {
+        let justified_round = (self.recorded.iter())
+            .map(|certificate| certificate.link.target.round)
+            .fold(self.justified().round, Ord::max);
         (self.reset.as_ref()?)
-            .is_vote_prevented_by_expiry(self.justified(), self.config.get_round(now))
+            .is_vote_prevented_by_expiry(justified_round, self.config.get_round(now))
             .then_some(Problem::ResetExpired)
     }
 

@@ -99,8 +99,8 @@ impl Reset {
     }
 
     /// Returns whether the pool withholds its reset votes in `round`, because the reset has expired.
-    pub fn is_vote_prevented_by_expiry(&self, justified: Checkpoint, round: Round) -> bool {
-        self.is_expired(round) && justified.round <= self.vote_end_round
+    pub fn is_vote_prevented_by_expiry(&self, justified_round: Round, round: Round) -> bool {
+        self.is_expired(round) && justified_round <= self.vote_end_round
     }
 
     /// Lowers `vote_end_round` to the round before `round`, in which the pool may sign.

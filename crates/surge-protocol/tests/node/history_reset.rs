@@ -632,6 +632,23 @@ fn pool_that_lacks_no_history_reports_its_expired_reset_until_the_chain_resumes(
     assert!(!(harness.readiness.problems()).contains(&Problem::ResetExpired));
 }
 
+#[test]
+fn completed_reset_is_not_reported_as_expired_after_a_disk_loss() {
+    let mut harness = reset_stopped_pool(true);
+    assert!(has_reset_vote_after_downtime(&mut harness, 0));
+    certify_last_vote(&mut harness);
+    let fork = harness.create_fork(&harness.get_tip(), 3);
+    harness.announce_tip(&fork[2]);
+    harness.finalize_block(&fork[0]);
+    harness.now += Duration::from_secs(16 * 60);
+    harness.restart_node(false, (&*harness.network.genesis_block).into());
+    harness.handle_event(Event::PeerDisconnected { peer: harness.peer });
+    for _ in 0..4 {
+        harness.run_rounds(1);
+        assert!(!(harness.readiness.problems()).contains(&Problem::ResetExpired));
+    }
+}
+
 /// Completes the reset of a stopped pool, and confirms a new block. The pool then loses its disk, and
 /// is reset again.
 fn resume_and_reset_again(harness: &mut Harness, keeps_record: bool) {
