@@ -59,10 +59,10 @@ impl Proofs {
     pub fn create_reset_link(&self, target: Checkpoint) -> CheckpointLink {
         let follows_plain_reset = (self.justified.as_ref())
             .is_some_and(|proof| proof.link.is_reset() && proof.link.nominee.is_none());
-        CheckpointLink {
-            // Protocol version 1, whose checkpoints have no state hash, has no nominees.
-            nominee: (follows_plain_reset && target.state_hash.is_some()).then_some(target.block),
-            ..CheckpointLink::create_reset(target)
+        let link = CheckpointLink::create_reset(target);
+        match follows_plain_reset {
+            true => add_reset_nominee(link),
+            false => link,
         }
     }
 
@@ -124,5 +124,14 @@ impl Proofs {
                 .clone()
                 .filter(|_| !all[..index].contains(&all[index]))
         })
+    }
+}
+
+/// Returns the reset `link` with its target block as the nominee.
+pub(super) fn add_reset_nominee(link: CheckpointLink) -> CheckpointLink {
+    CheckpointLink {
+        // Protocol version 1, whose checkpoints have no state hash, has no nominees.
+        nominee: link.target.state_hash.map(|_| link.target.block),
+        ..link
     }
 }

@@ -12,7 +12,8 @@ use surge_consensus::{
 };
 
 use super::{
-    SigningRecord, get_committee, history_filter::is_in_view, unknown_votes::UnknownVotes,
+    SigningRecord, get_committee, history_filter::is_in_view, proofs::add_reset_nominee,
+    unknown_votes::UnknownVotes,
 };
 use crate::{ChainView, Effects, chain::Chain, votes::VotePool};
 
@@ -197,7 +198,12 @@ impl Reset {
         let round_end = self.config.get_round_start(round + 1);
         self.supported_target = self.open_targets.1.iter().copied().find(|&source| {
             let link = CheckpointLink::create_reset(Checkpoint { round, ..source });
-            let subjects = [link, CheckpointLink { source, ..link }].map(VoteSubject::Checkpoint);
+            let links = [
+                link,
+                add_reset_nominee(link),
+                CheckpointLink { source, ..link },
+            ];
+            let subjects = links.map(VoteSubject::Checkpoint);
             get_committee(view, &link).is_some_and(|committee| {
                 for subject in subjects {
                     votes.open_subject(effects, subject, committee.clone(), round_end, round_end);

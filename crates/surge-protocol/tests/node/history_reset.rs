@@ -406,8 +406,8 @@ fn reset_node_resumes_although_its_stored_justified_block_lacks_an_eb() {
 }
 
 /// Returns whether a pool that knows a new nomination follows over 25% of stake back to a lost history
-/// that ends in `last_epoch`.
-fn follow_returning_pools(last_epoch: u64) -> bool {
+/// that ends in `last_epoch`. With `is_second_reset`, that stake signs the reset link with a nominee.
+fn follow_returning_pools(last_epoch: u64, is_second_reset: bool) -> bool {
     const EPOCH_LENGTH_SLOTS: u64 = 4_000;
     let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
         genesis.consensus.confirmation_depth = 2;
@@ -454,10 +454,17 @@ fn follow_returning_pools(last_epoch: u64) -> bool {
     harness.announce_tip(lost.last().unwrap());
     for _ in 0..6 {
         let round = run_until_next_round(&mut harness);
-        let link = CheckpointLink {
-            source,
-            target: Checkpoint { round, ..source },
-            nominee: None,
+        let target = Checkpoint { round, ..source };
+        let link = match is_second_reset {
+            true => CheckpointLink {
+                nominee: Some(target.block),
+                ..CheckpointLink::create_reset(target)
+            },
+            false => CheckpointLink {
+                source,
+                target,
+                nominee: None,
+            },
         };
         let subject = VoteSubject::Checkpoint(link);
         let keys = network.get_pool_keys(0);
@@ -469,6 +476,11 @@ fn follow_returning_pools(last_epoch: u64) -> bool {
         harness.send_message(surge_protocol::votes::VoteMessage::OwnVote { subject, vote });
     }
     harness.view.confirmed.height > 0
+}
+
+#[test]
+fn reset_pool_follows_others_that_sign_the_link_of_a_second_reset() {
+    assert!(follow_returning_pools(0, true));
 }
 
 /// Returns whether a pool casts reset votes in failing rounds after the chain has resumed, before or
@@ -756,7 +768,10 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "the pool stays on its fork")]
     fn reset_pool_follows_others_to_a_history_that_is_epochs_ahead() {
-        assert!(follow_returning_pools(0));
-        assert!(follow_returning_pools(3), "the pool stays on its fork");
+        assert!(follow_returning_pools(0, false));
+        assert!(
+            follow_returning_pools(3, false),
+            "the pool stays on its fork"
+        );
     }
 }
