@@ -751,6 +751,47 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "the votes of two resets combine")]
+    fn reset_of_a_pool_that_missed_two_resumptions_does_not_count_toward_the_next_reset() {
+        let [mut absent, mut resumed] = [true; 2].map(reset_stopped_pool);
+        for _ in 0..2 {
+            resume_and_reset_again(&mut resumed, true);
+        }
+        assert_disjoint_reset_votes(&mut absent, &mut resumed);
+    }
+
+    #[test]
+    #[should_panic(expected = "the votes of two resets combine")]
+    fn reset_of_a_pool_with_a_higher_finalized_block_does_not_count_toward_the_next_reset() {
+        let (mut absent, blocks) = create_confirmed_chain();
+        let round = absent.network.config.get_round(absent.now);
+        absent.signing_record.reset_history(Some(round));
+        let mut resumed = reset_stopped_pool(true);
+        resume_and_reset_again(&mut resumed, true);
+        resumed.disk = create_confirmed_chain().0.disk;
+        assert_eq!(resumed.disk.headers, absent.disk.headers);
+        absent.now = resumed.now;
+        let status = create_status(
+            resumed
+                .signing_record
+                .reset_certificate
+                .clone()
+                .map(|proof| *proof),
+        );
+        for harness in [&mut absent, &mut resumed] {
+            harness.restart_node(true, ChainPoint::from(&*blocks[4]));
+            harness.send_message(status.clone());
+            harness.voted_links.clear();
+            harness.run_rounds(6);
+        }
+        assert!(!resumed.voted_links.is_empty());
+        assert!(
+            (absent.voted_links.iter()).all(|link| !resumed.voted_links.contains(link)),
+            "the votes of two resets combine"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "the votes of two resets combine")]
     fn reset_of_a_pool_that_missed_the_resumption_does_not_count_toward_a_reset_without_records() {
         let [mut absent, mut resumed] = [true; 2].map(reset_stopped_pool);
         resume_and_reset_again(&mut resumed, false);
