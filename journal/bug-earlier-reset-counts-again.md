@@ -21,8 +21,13 @@ certificate differs from that one's link in its nominee, which is none or the ju
 **Cost.** A pool that is started over 15 minutes after the command, or whose clock was that far behind during it, reports `reset_expired` and needs the command again.
 
 **What stays open.** A pool that is cut off from the resumed chain, or returns within 15 minutes, still counts toward a second reset whose pools have lost their records. It has the same files and inputs as one whose first reset is merely slow,
-and so have they, so no rule tells the two runs apart. By argument, it also counts if its command came after the first reset's certificate, if it has missed two resets, if the restored justified block is not that certificate's, or under protocol version 1,
-where only the race protects. These designs would cover more of that:
+and so have they, so no rule tells the two runs apart. By argument, it also counts if its command came after the first reset's certificate, or under protocol version 1,
+where only the race protects. A reviewer, a model, showed two more cases on node processes, with intact records. No fix of them was attempted, for lack of time:
+
+- The pool has missed two resets. The link has only two forms, so the third equals the first. A third form would have to nominate another block, which binds the chain, or change the validity rules.
+- Its finalized block is above the target of the reset certificate. `apply_link` then ignores that certificate, and both sides sign the link without a nominee. Applying it would take a pool below its finalized block. Using it only to select the link needs every node, including relays, to fetch and store a certificate that advances nothing.
+
+The runbook's check before a second reset prevents both. These designs would cover more of that:
 
 | Design | Why it was not built |
 |---|---|
@@ -32,4 +37,4 @@ where only the race protects. These designs would cover more of that:
 | An expiry below the time that a confirmation takes | That is under a minute, less than the start of a node can take |
 
 **Tests.** In `tests/node/history_reset.rs`, `completed_reset_with_a_clock_that_was_ahead_gives_no_consent_to_a_later_reset`, `reset_expires_while_the_pool_is_stopped_until_the_command_is_repeated` and
-`reset_of_a_pool_that_missed_the_resumption_does_not_count_toward_the_next_reset` failed before. `reset_of_a_pool_that_missed_the_resumption_does_not_count_toward_a_reset_without_records` is an expected failure.
+`reset_of_a_pool_that_missed_the_resumption_does_not_count_toward_the_next_reset` failed before. The three `reset_of_a_pool_*` tests of its module `known_issues` are expected failures.
