@@ -7,6 +7,9 @@ If that volume was not mounted, the node started with an empty record.
 
 **Cause.** The atomic replacement renamed its temporary file over the link.
 
-**Fix.** `replace_file` follows the link. If the target's directory is missing, the write fails, and so does the start.
+**Failed fix.** The write followed the link. A reviewing tester, a model, showed two faults on real processes. `reset-signing-record` as root then overwrote any
+file that the node's user had linked to, and gave it to that user. And an empty mount point still passed for a missing record, at every start.
 
-**Test.** `record_behind_a_symbolic_link_is_written_to_its_target`.
+**Fix.** The node and that command refuse a link, and name `signing_record_file`. No write or change of owner follows a link.
+
+**Test.** `symbolic_link_is_refused_as_a_record_and_never_followed`.

@@ -114,14 +114,8 @@ fn lock_replaceable_file(path: &Path) -> io::Result<File> {
     }
 }
 
-/// Creates or replaces a file, atomically, durably and with mode 0600. A symbolic link stays, and
-/// its target need not exist.
+/// Creates or replaces a file, atomically, durably and with mode 0600.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    if path.is_symlink() {
-        // This fails for a cycle of links.
-        path.try_exists()?;
-        return replace_file(&path.with_file_name(fs::read_link(path)?), bytes);
-    }
     let (file, directory) = write_temporary_file(path, bytes, PRIVATE_FILE_MODE)?;
     file.persist(path)?;
     directory.sync_all()

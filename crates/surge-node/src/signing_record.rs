@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    os::unix::fs::{MetadataExt, chown},
+    os::unix::fs::{MetadataExt, lchown},
     path::PathBuf,
 };
 
@@ -41,6 +41,12 @@ impl SigningRecordFile {
 
     /// Like [`Self::read_record`], but returns `None` if the file is corrupt or of another chain.
     pub fn read_intact_record(&self) -> Result<Option<SigningRecord>, NodeError> {
+        // A write replaces a link and leaves its target outdated, and a missing target reads as no record.
+        if self.path.is_symlink() {
+            let cause =
+                "the signing record is a symbolic link; set signing_record_file to its target";
+            return Err(NodeError::in_file(&self.path, io::Error::other(cause)));
+        }
         let bytes = match fs::read(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 return Ok(Some(SigningRecord::default()));
@@ -62,7 +68,7 @@ impl SigningRecordFile {
         let keys = fs::metadata(&config.keys_file)
             .map_err(|error| NodeError::in_file(&config.keys_file, error))?;
         self.write_record(record)
-            .and_then(|()| chown(&self.path, Some(keys.uid()), None))
+            .and_then(|()| lchown(&self.path, Some(keys.uid()), None))
             .map_err(|error| NodeError::in_file(&self.path, error))
     }
 
@@ -147,21 +153,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn record_behind_a_symbolic_link_is_written_to_its_target() {
+    fn symbolic_link_is_refused_as_a_record_and_never_followed() {
         let directory = tempfile::tempdir().unwrap();
-        let [link, target] = ["link", "volume/record"].map(|name| SigningRecordFile {
-            genesis_hash: Hash32::default(),
-            path: directory.path().join(name),
-        });
-        std::os::unix::fs::symlink("volume/record", &link.path).unwrap();
+        let [path, target] = ["link", "target"].map(|name| directory.path().join(name));
+        std::os::unix::fs::symlink(&target, &path).unwrap();
+        let genesis_hash = Hash32::default();
+        let file = SigningRecordFile { path, genesis_hash };
         // A volume that is not mounted must not pass for a missing record.
-        link.open_record().unwrap_err();
-        fs::create_dir(directory.path().join("volume")).unwrap();
-        let mut record = link.open_record().unwrap();
-        record.cool_down_end_round = 7;
-        link.write_record(&record).unwrap();
-        assert_eq!(target.read_record().unwrap(), record);
-        assert!(link.path.is_symlink());
+        let error = file.open_record().unwrap_err();
+        assert!(error.to_string().contains("symbolic link"), "{error}");
+        fs::write(&target, "another file").unwrap();
+        file.read_intact_record().unwrap_err();
+        // Root may write in a directory in which the node's user can create a link at any time.
+        file.write_record(&SigningRecord::default()).unwrap();
+        assert_eq!(fs::read_to_string(&target).unwrap(), "another file");
     }
 
     #[test]

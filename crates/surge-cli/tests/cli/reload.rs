@@ -105,6 +105,64 @@ fn a_reload_without_a_usable_relay_fails() {
     node.wait().unwrap();
 }
 
+fn force_restart(workspace: &Workspace, node: &mut Child, wait_for_problems: impl Fn(&str)) {
+    // After a failed write, the node reopens its store, finds the damage and restarts.
+    let (pid, limit) = (Some(Pid::from_child(node)), getrlimit(Resource::Fsize));
+    // The signing record stays below this size, so it is a write of the store that fails.
+    let current = Some(4_096);
+    prlimit(pid, Resource::Fsize, Rlimit { current, ..limit }).unwrap();
+    wait_for_problems("disk_full");
+    fs::remove_file(workspace.get_path("pool/data/store/outputs/manifest")).unwrap();
+    prlimit(pid, Resource::Fsize, limit).unwrap();
+    wait_until("the node has set its store aside", || {
+        assert_eq!(node.try_wait().unwrap(), None);
+        assert!(!workspace.get_path("pool/other-data").exists());
+        workspace.get_path("pool/data/store.corrupt").exists()
+    });
+}
+
+#[test]
+fn an_automatic_restart_reports_no_key_file_as_unapplied_and_finds_a_moved_genesis() {
+    for is_genesis_moved in [false, true] {
+        let workspace = Workspace::new();
+        let (mut node, wait_for_problems) = start_pool(&workspace, "");
+        wait_for_problems("[]");
+        if is_genesis_moved {
+            let [config_file, genesis_file] = ["pool/config.toml", "pool/genesis.json"];
+            fs::remove_file(workspace.get_path(genesis_file)).unwrap();
+            let config = fs::read_to_string(workspace.get_path(config_file)).unwrap();
+            workspace.write_file(
+                config_file,
+                &config.replace("genesis.json", "../genesis.json"),
+            );
+        } else {
+            let mut keys = workspace.read_json("pool/keys.json");
+            keys["pool"].take();
+            workspace.write_file("pool/keys.json", &keys.to_string());
+        }
+        send_signal(node.id().into(), Signal::HUP);
+        wait_for_problems("restart_required");
+        force_restart(&workspace, &mut node, &wait_for_problems);
+        wait_for_problems("[");
+        // The first status can precede the report of a problem.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let config = fs::read_to_string(workspace.get_path("pool/config.toml")).unwrap();
+        let config: surge_node::NodeConfig = toml::from_str(&config).unwrap();
+        let mut command = workspace.create_command("query status");
+        command.env(
+            "SURGE_API_URL",
+            format!("http://{}", config.api.listen_address),
+        );
+        let status = String::from_utf8(command.output().unwrap().stdout).unwrap();
+        assert!(
+            status.contains("problems") && !status.contains("restart_required"),
+            "{status}"
+        );
+        node.kill().unwrap();
+        node.wait().unwrap();
+    }
+}
+
 #[test]
 fn an_automatic_restart_keeps_the_running_configuration() {
     for (old_text, new_text, expected_problem) in [
@@ -119,19 +177,7 @@ fn an_automatic_restart_keeps_the_running_configuration() {
         send_signal(node.id().into(), Signal::HUP);
         wait_for_problems(expected_problem);
 
-        // After a failed write, the node reopens its store, finds the damage and restarts.
-        let (pid, limit) = (Some(Pid::from_child(&node)), getrlimit(Resource::Fsize));
-        // The signing record stays below this size, so it is a write of the store that fails.
-        let current = Some(4_096);
-        prlimit(pid, Resource::Fsize, Rlimit { current, ..limit }).unwrap();
-        wait_for_problems("disk_full");
-        fs::remove_file(workspace.get_path("pool/data/store/outputs/manifest")).unwrap();
-        prlimit(pid, Resource::Fsize, limit).unwrap();
-        wait_until("the node has set its store aside", || {
-            assert_eq!(node.try_wait().unwrap(), None);
-            assert!(!workspace.get_path("pool/other-data").exists());
-            workspace.get_path("pool/data/store.corrupt").exists()
-        });
+        force_restart(&workspace, &mut node, &wait_for_problems);
         wait_for_problems(expected_problem);
         node.kill().unwrap();
         node.wait().unwrap();

@@ -89,13 +89,26 @@ pub fn run_node(config_file: &Path, hooks: DriverHooks) -> Result<(), NodeError>
         problems: Vec::new(),
         voting_keys: Default::default(),
     }));
+    let mut is_restart = false;
     loop {
         let config = running.lock().config.clone();
         let runtime = crate::reactor::build_runtime()?;
         let result = Instance::start(config_file, &config, &running, &hooks, &runtime)
-            .and_then(|instance| instance.run(&config));
+            .map(|instance| instance.run(&config));
         runtime.shutdown_timeout(API_SHUTDOWN_TIMEOUT);
-        match result? {
+        let exit = match result {
+            // The settings in effect may name a file that has moved.
+            Err(error) if is_restart => {
+                tracing::error!(%error, "cannot restart with the settings in effect; starting from the configuration file");
+                let mut running = running.lock();
+                (running.config, running.problems) = (NodeConfig::load(config_file)?, Vec::new());
+                is_restart = false;
+                continue;
+            }
+            result => result??,
+        };
+        is_restart = true;
+        match exit {
             Exit::Stopped => return Ok(()),
             Exit::ClockCorrected => tracing::warn!("the wall clock has stepped back; restarting"),
             Exit::StoreCorrupt(reason) => {

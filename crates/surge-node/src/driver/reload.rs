@@ -18,7 +18,7 @@ const RESOLVE_INTERVAL: Duration = Duration::from_secs(15);
 /// What outlives an automatic restart, which must apply no change that a reload has not applied.
 pub struct RunningSettings {
     pub config: NodeConfig,
-    /// Those of the last reload.
+    /// Those of the last reload that a start does not end. It reads the key file again.
     pub problems: Vec<Problem>,
     pub voting_keys: files::LoadedVotingKeys,
 }
@@ -45,8 +45,6 @@ impl Reloader {
             });
         };
         let mut problems = self.running.lock().problems.clone();
-        // A start loads the keys, whatever their certificate.
-        problems.retain(|problem| !matches!(problem, Problem::CertificateNotLoaded { .. }));
         problems
             .iter()
             .for_each(|problem| send_problem(problem, true));
@@ -61,9 +59,9 @@ impl Reloader {
                 problems = block_in_place(|| self.reload_files(&shared)).unwrap_or_else(|error| {
                     // The error may quote an API token, so the status omits it.
                     tracing::error!(%error, "cannot reload; nothing has changed");
+                    self.running.lock().problems = vec![Problem::ReloadFailed];
                     vec![Problem::ReloadFailed]
                 });
-                self.running.lock().problems = problems.clone();
                 if problems.is_empty() {
                     tracing::info!("reloaded the pool keys, API tokens and peer addresses");
                 }
@@ -87,6 +85,7 @@ impl Reloader {
             .resolve_new_config(&config.peers, self.local_address)?;
         let mut unapplied = apply_config(&mut self.config, &config);
         self.running.lock().config = self.config.clone();
+        self.running.lock().problems = Vec::from_iter(report_unapplied(&unapplied));
         self.api_config.send_replace(self.config.api.clone());
 
         let mut problems = Vec::new();
@@ -112,11 +111,13 @@ impl Reloader {
         } else if is_pool {
             unapplied.push("a keys_file without pool keys".into());
         }
-        if !unapplied.is_empty() {
-            problems.push(Problem::RestartRequired(unapplied.join(", ")));
-        }
+        problems.extend(report_unapplied(&unapplied));
         Ok(problems)
     }
+}
+
+fn report_unapplied(changes: &[String]) -> Option<Problem> {
+    (!changes.is_empty()).then(|| Problem::RestartRequired(changes.join(", ")))
 }
 
 /// Copies the reloadable settings of `new` to `running`. Returns the keys that still differ.
