@@ -106,7 +106,7 @@ pub struct Block {
     /// Includes the transactions of `endorser_blocks`.
     pub transaction_count: u64,
     pub endorser_blocks: Vec<EndorserBlock>,
-    /// Whether the body failed execution, so that its own transactions do not apply.
+    /// Whether the body failed execution, and the block applies nothing.
     #[serde(default)]
     pub void: bool,
 }

@@ -98,7 +98,7 @@ async function describeBlock(query, page) {
       Pool: block.issuer && linkId(block.issuer),
       "State hash": createCode(block.state_hash),
       "Endorser blocks": block.endorser_blocks.length,
-      Body: block.void ? "Void: it failed execution, so its own transactions do not apply." : null,
+      Body: block.void ? "Void: it failed execution, so the block applies nothing." : null,
     }),
     createHeading(`Transactions: ${formatCount(block.transaction_count)}`),
     ...(await fetchOnce(`api/v0/blocks/${block.hash}/txs?count=${PAGE_SIZE}&page=${page}`).then(describeIds, describeMissingData)),
