@@ -12,4 +12,5 @@
 
 **Cost.** One more write of the signing record per round while a reset is incomplete.
 
-**Limit.** By argument, a pool without a record that signs on a late clock, and only then receives an old certificate of a later round from a peer, still ends its reset votes, and needs the command again. It cannot distinguish that from a resumption after a command whose clock was ahead.
+**Limit.** A pool without a record that signs on a late clock, and only then receives an old certificate of a later round from a peer, still ends its reset votes, and needs the command again. It cannot distinguish that from a resumption after a command whose clock was ahead.
+`old_certificate_after_a_start_with_a_late_clock_does_not_end_the_reset_votes` is expected to fail.

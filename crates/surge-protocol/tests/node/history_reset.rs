@@ -750,6 +750,35 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "no reset vote; is_clock_late: true")]
+    fn old_certificate_after_a_start_with_a_late_clock_does_not_end_the_reset_votes() {
+        let (mut peer, _) = create_confirmed_chain();
+        peer.run_rounds(20);
+        let certificate = certify_link(&peer.network, *peer.voted_links.last().unwrap(), 0..4);
+        peer.run_rounds(2);
+        for is_clock_late in [false, true] {
+            let (mut harness, blocks) = create_confirmed_chain();
+            harness.signing_record = SigningRecord::default();
+            let round = harness.network.config.get_round(peer.now);
+            harness.signing_record.reset_history(Some(round));
+            if !is_clock_late {
+                harness.now = peer.now;
+            }
+            harness.restart_node(true, ChainPoint::from(&*blocks[4]));
+            harness.run_rounds(5);
+            harness.run_until(peer.now.max(harness.now));
+            harness.send_message(create_status(Some(certificate.clone())));
+            harness.run_rounds(1);
+            harness.voted_links.clear();
+            harness.run_rounds(6);
+            assert!(
+                harness.voted_links.iter().any(CheckpointLink::is_reset),
+                "no reset vote; is_clock_late: {is_clock_late}"
+            );
+        }
+    }
+
+    #[test]
     #[should_panic(expected = "the votes of two resets combine")]
     fn reset_of_a_pool_that_missed_two_resumptions_does_not_count_toward_the_next_reset() {
         let [mut absent, mut resumed] = [true; 2].map(reset_stopped_pool);
