@@ -25,6 +25,13 @@ index take the same path.
 Always setting the store aside was rejected, because a node whose peers are all pruned cannot fetch the chain again.
 So was verifying every file after each repeated failure: a full disk would cause a read of the whole history.
 
+## Regression
+
+The original case failed again in one run on a busy machine, and a developer, a model, traced it. The opening of a pruned store had
+since begun to write [spent outputs](bug-pruned-node-refuses-retained-data.md). If the compaction failed before that write, so did the opening. Only a
+successful reopening counted toward a repeated failure, so the repair never ran, and a start exited. An opening that finds the engine
+poisoned now runs the repair and tries once more. `compaction_that_fails_while_a_pruned_store_opens_is_repaired` failed in 6 of 6 runs before.
+
 ## Cost
 
 A repeated failure opens the engine once more. A repair reads all value files of the keyspace, and the node

@@ -48,6 +48,17 @@ pub enum StorageError {
     DamagedBlocks(Vec<Height>),
 }
 
+/// The engine refuses writes after a failure, whose cause it does not report.
+#[derive(Debug, thiserror::Error)]
+#[error("an earlier write failed")]
+struct PoisonedError;
+
+impl StorageError {
+    pub(crate) fn is_poisoned(&self) -> bool {
+        matches!(self, Self::Io(error) if error.get_ref().is_some_and(|cause| cause.is::<PoisonedError>()))
+    }
+}
+
 impl From<io::Error> for StorageError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
@@ -83,7 +94,7 @@ impl From<fjall::Error> for StorageError {
                 | io::ErrorKind::InvalidInput => Self::Corrupt(error.to_string()),
                 _ => error.into(),
             },
-            Error::Poisoned => Self::Io(io::Error::other("an earlier write failed")),
+            Error::Poisoned => Self::Io(io::Error::other(PoisonedError)),
             Error::Locked => Self::Io(io::ErrorKind::ResourceBusy.into()),
             error => Self::Corrupt(error.to_string()),
         }

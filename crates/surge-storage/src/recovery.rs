@@ -143,7 +143,14 @@ impl Opener {
                 "an earlier read failed its integrity check".into(),
             ));
         }
-        let (writer, state) = self.load_store(&self.directory.store)?;
+        let (writer, state) = match self.load_store(&self.directory.store) {
+            // The compaction that the opening started has failed, and may fail at each one.
+            Err(error) if error.is_poisoned() => {
+                Tables::repair_compaction(&self.directory.store)?;
+                self.load_store(&self.directory.store)?
+            }
+            result => result?,
+        };
         let replica_sequence = replica.tables.get_sequence()?;
         require(
             writer.local_sequence.checked_sub(replica_sequence),

@@ -185,3 +185,31 @@ fn damaged_spent_outputs_or_unused_stake_snapshot_do_not_set_the_store_aside() {
         assert_eq!(fixture.restart().confirmed.height, 1);
     }
 }
+
+/// Opening stores the spent outputs of each block that the runs lack, so the compaction fails first.
+#[test]
+fn compaction_that_fails_while_a_pruned_store_opens_is_repaired() {
+    for is_restart in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.confirm_transactions(0, &[]);
+        fixture.confirm_transactions(10_000, &[]);
+        fixture.wait_for_outputs();
+        fixture.database.prune_history(0).unwrap();
+        for payment in fixture.create_payments(0..40) {
+            fixture.confirm_transactions(0, &[payment]);
+        }
+        prepare_failing_compaction(&fixture, get_body_key, 0);
+        if is_restart {
+            fixture.restart();
+        } else {
+            fixture.fail_operation();
+        }
+        // If an opening ends before the compaction, the next operation fails instead.
+        let result = (0..4).find_map(|_| fixture.database.sync().ok());
+        assert_eq!(result, Some(()), "is_restart: {is_restart}");
+        fail_repeatedly(&fixture).unwrap();
+        assert_eq!(fixture.restart().confirmed.height, 42);
+        let reader = fixture.database.read().unwrap();
+        reader.tables.objects.major_compact().unwrap();
+    }
+}
