@@ -6,7 +6,9 @@
 
 **Fix.** Ranking blocks have their own price, `recommended_ranking_surplus_per_byte`. The example and the manual use a resource's price only for a transaction that needs it. Admission is unchanged.
 
-**Cost.** While both the lane and script work are overloaded, a plain payment of the example pays up to 818 lovelace per byte too much, because `recommended_fee_per_byte` includes the constant fee. Before protocol version 3, the example's settlement needs a ranking block and does not pay its price.
+**Cost.** While both the lane and script work are overloaded, a plain payment of the example pays up to 818 lovelace per byte too much, because `recommended_fee_per_byte` includes the constant fee.
+
+**Regression.** The example at first exempted a withdrawal of zero under every protocol version, although it needs a ranking block before version 3. A reviewer, a model, saw all such submissions get 425 on a chain of version 2 with overloaded ranking blocks. The example now reads `protocol_version` from `/v1/status`, which costs one more request per submission. `test_a_withdrawal_pays_the_ranking_surplus_if_it_needs_a_ranking_block` failed before for versions 1 and 2.
 
 **What remains.** Unpaid fees still raise the price of the resources that their own transactions need. Admission counts the same backlog, so the price cannot omit them alone: it would be refused. Counting only one of several conflicting transactions changes admission, and was not attempted for lack of time.
 

@@ -13,6 +13,8 @@ MAX_SURPLUS_PER_BYTE = 5_000
 SIZE_MARGIN_BYTES = 200
 # The bytes of spent and read outputs that count as one byte of the transaction.
 INPUT_BYTES_PER_BYTE = 6
+# Before this protocol version, a withdrawal of zero needs a ranking block too.
+FIRST_VERSION_WITH_ENDORSABLE_WITHDRAWALS = 3
 
 logger = logging.getLogger(__name__)
 
@@ -48,7 +50,9 @@ def sign_transaction(
     return transaction
 
 
-def select_surplus_per_byte(transaction: cardano.Transaction, fees: Any) -> int:
+def select_surplus_per_byte(
+    transaction: cardano.Transaction, fees: Any, protocol_version: int
+) -> int:
     """Returns the surplus in `fees` for the resources that `transaction` needs, up to the limit."""
     body = transaction.transaction_body
     surplus_per_byte: int = fees["recommended_surplus_per_byte"]
@@ -56,7 +60,11 @@ def select_surplus_per_byte(transaction: cardano.Transaction, fees: Any) -> int:
         # Both are upper bounds on the surplus of a plain payment.
         plain_surplus_per_byte = fees["recommended_fee_per_byte"] - fees["min_fee_per_byte"]
         surplus_per_byte = min(surplus_per_byte, plain_surplus_per_byte)
-    if body.certificates or (body.withdraws and any(body.withdraws.values())):
+    needs_ranking_block = body.certificates or any(
+        amount or protocol_version < FIRST_VERSION_WITH_ENDORSABLE_WITHDRAWALS
+        for amount in (body.withdraws.values() if body.withdraws else ())
+    )
+    if needs_ranking_block:
         surplus_per_byte = max(surplus_per_byte, fees["recommended_ranking_surplus_per_byte"])
     return min(surplus_per_byte, MAX_SURPLUS_PER_BYTE)
 
@@ -66,9 +74,11 @@ def sign_with_recommended_fee(
     key: cardano.SigningKey,
     change_address: cardano.Address,
     fees: Any,
+    protocol_version: int,
 ) -> cardano.Transaction:
     """Returns a transaction with the surplus that `fees`, the answer of /v1/fees, recommends.
 
+    `protocol_version` is that of /v1/status.
     It has the minimum fee if the wallet cannot cover that surplus or its collateral.
     """
     # Earlier releases recommend no surplus.
@@ -79,7 +89,7 @@ def sign_with_recommended_fee(
     # Building adds the change to a builder, so a copy determines the size and the steps.
     draft = copy.deepcopy(builder, {id(builder.context): builder.context})
     transaction = sign_transaction(draft, key, change_address)
-    surplus_per_byte = select_surplus_per_byte(transaction, fees)
+    surplus_per_byte = select_surplus_per_byte(transaction, fees, protocol_version)
     resolved = [*draft.inputs, *draft.reference_inputs]
     input_bytes = sum(
         len(entry.output.to_cbor()) for entry in resolved if isinstance(entry, cardano.UTxO)

@@ -85,7 +85,9 @@ class Gateway:
     def submit_transaction(self, builder: cardano.TransactionBuilder, wallet: Wallet) -> str:
         """Balances and signs `builder` with `wallet`, and returns the pending transaction's id."""
         fees = self.get_json("/v1/fees")
-        transaction = sign_with_recommended_fee(builder, wallet.key, wallet.address, fees)
+        # A release that omits the field implements only version 1.
+        version = self.get_json("/v1/status").get("protocol_version", 1)
+        transaction = sign_with_recommended_fee(builder, wallet.key, wallet.address, fees, version)
         return str(self.context.submit_tx(transaction))
 
     def pay_value(self, sender: Wallet, receiver: cardano.Address, value: cardano.Value) -> str:
