@@ -12,7 +12,7 @@ The third pool's clock had been an hour ahead during the first command. A pool t
 | Field | Rule |
 |---|---|
 | `vote_end_round` | A certificate of a round in which the pool could already sign ends its reset votes too. The round of its start would not do: one boot with a late clock would end them for good |
-| `renewal_round` | A reset expires once the pool has not run for 15 minutes. A running pool renews it, so operators may take days to reach 75% |
+| `renewal_round` | A reset expires once the pool has been stopped for 15 minutes [in total](bug-reset-expiry-regressions.md). A running pool renews it, so operators may take days to reach 75% |
 | `reset_certificate` | The certificate of a reset outlasts the next one. The node applies it again, so ordinary diffusion takes it to a pool that missed it, and ends that pool's reset votes |
 
 The expiry alone left the tester's second case failing, because its pool returns within two minutes. The certificate alone would race with the votes when a partition heals in mid-round. So the reset link that follows a reset

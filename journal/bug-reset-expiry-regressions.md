@@ -12,5 +12,10 @@
 
 **Cost.** One more write of the signing record per round while a reset is incomplete.
 
+**A regression of the first fix.** Another reviewer, a model, started a reset pool for 8 s without peers, with its clock 840 s ahead. The pool stored that round as its renewal, so it still cast reset votes after 1,000 s of downtime, and a second reset of 60% of stake undid a confirmed payment.
+`renewal_round` now advances by one for each increase of the round that the process observes, and never above the current round, so a reset can only expire earlier than before.
+The cost is that downtimes add up: a reset expires once its pool has been stopped for 15 minutes in total. Rounds that a paused process skips count as downtime.
+`start_with_a_clock_that_is_ahead_does_not_extend_the_reset` failed before. `reset_does_not_expire_while_the_pool_runs` allowed two downtimes of 14 minutes; it now allows two of 7 minutes, and requires the expiry after 2 more.
+
 **Limit.** A pool without a record that signs on a late clock, and only then receives an old certificate of a later round from a peer, still ends its reset votes, and needs the command again. It cannot distinguish that from a resumption after a command whose clock was ahead.
 `old_certificate_after_a_start_with_a_late_clock_does_not_end_the_reset_votes` is expected to fail.

@@ -69,7 +69,7 @@ pub enum Problem {
     )]
     CoolDown,
     #[error(
-        "the pool did not run for 15 minutes after `surge reset-signing-record`, so it casts no reset vote; if the other pools have not resumed, stop it and run that command again"
+        "the pool was stopped for 15 minutes in total after `surge reset-signing-record`, so it casts no reset vote; if the other pools have not resumed, stop it and run that command again"
     )]
     ResetExpired,
     #[error("valid transactions have been pending for over a minute, because {0}")]

@@ -17,8 +17,8 @@ use super::{
 };
 use crate::{ChainView, Effects, chain::Chain, votes::VotePool};
 
-/// A pool that has not run for this long casts no more reset votes. The chain may have resumed in the
-/// meantime, and its vote would then count toward a later reset.
+/// A pool whose total downtime since the reset exceeds this casts no more reset votes. The chain may
+/// have resumed in the meantime, and its vote would then count toward a later reset.
 const MAX_DOWNTIME: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Debug)]
@@ -38,6 +38,8 @@ pub(super) struct Reset {
     pub vote_end_round: Round,
     /// See [`SigningRecord::renewal_round`]. `None` for a relay, which casts no vote.
     pub renewal_round: Option<Round>,
+    /// The `round` of this process's latest call of `renew_consent`.
+    observed_round: Option<Round>,
     /// Present while a pool has no `lost_certificate`.
     pub unknown_votes: Option<UnknownVotes>,
     /// Whether the node has confirmed no block that was forged after `round`.
@@ -69,6 +71,7 @@ impl Reset {
             consent_round: round.min(start_round),
             vote_end_round: record.vote_end_round.unwrap_or(round),
             renewal_round: is_pool.then(|| record.renewal_round.unwrap_or(round)),
+            observed_round: None,
             lost_certificate: record.find_source_bound().cloned().map(Box::new),
             reset_certificate: record.reset_certificate.clone(),
             deferred_certificates,
@@ -80,13 +83,17 @@ impl Reset {
         })
     }
 
-    /// Records that the node runs in `round`, unless the reset has expired. Returns whether
-    /// `renewal_round` has changed.
+    /// Advances `renewal_round` by one, up to `round`, if `round` has increased since the previous
+    /// call and the reset has not expired. Returns whether `renewal_round` has changed.
+    ///
+    /// No peer may have checked the clock, so only the rounds that this process observes count.
     pub fn renew_consent(&mut self, round: Round) -> bool {
-        let is_renewed =
-            !self.is_expired(round) && self.renewal_round.is_some_and(|renewal| renewal < round);
+        let previous_round = self.observed_round.replace(round);
+        let is_renewed = previous_round.is_some_and(|previous| previous < round)
+            && !self.is_expired(round)
+            && self.renewal_round.is_some_and(|renewal| renewal < round);
         if is_renewed {
-            self.renewal_round = Some(round);
+            self.renewal_round = self.renewal_round.map(|renewal| renewal + 1);
         }
         is_renewed
     }

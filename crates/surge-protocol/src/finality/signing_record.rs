@@ -37,7 +37,7 @@ pub struct SigningRecord {
     /// clock was ahead during the reset, and defaults to that.
     #[n(5)]
     pub vote_end_round: Option<Round>,
-    /// The newest round in which the pool ran while its reset had not expired. Defaults to `reset_round`.
+    /// `reset_round` plus the rounds for which the pool ran before its reset expired. Defaults to `reset_round`.
     #[n(6)]
     pub renewal_round: Option<Round>,
     /// The pool's reset votes while `has_vote_limit` is set. A certificate on one of them ends the limit.

@@ -568,10 +568,27 @@ fn reset_expires_while_the_pool_is_stopped_until_the_command_is_repeated() {
 #[test]
 fn reset_does_not_expire_while_the_pool_runs() {
     let mut harness = reset_stopped_pool(true);
-    assert!(has_reset_vote_after_downtime(&mut harness, 14 * 60));
+    assert!(has_reset_vote_after_downtime(&mut harness, 7 * 60));
     harness.run_for_ms(20 * 60_000);
-    assert!(has_reset_vote_after_downtime(&mut harness, 14 * 60));
-    assert!(!has_reset_vote_after_downtime(&mut harness, 16 * 60));
+    assert!(has_reset_vote_after_downtime(&mut harness, 7 * 60));
+    assert!(!has_reset_vote_after_downtime(&mut harness, 2 * 60));
+}
+
+#[test]
+fn start_with_a_clock_that_is_ahead_does_not_extend_the_reset() {
+    for has_record in [true, false] {
+        let mut harness = reset_stopped_pool(has_record);
+        let command_time = harness.now;
+        harness.now += Duration::from_secs(14 * 60);
+        harness.restart_node(true, (&*harness.network.genesis_block).into());
+        harness.handle_event(Event::PeerDisconnected { peer: harness.peer });
+        harness.run_for_ms(8_000);
+        harness.now = command_time;
+        assert!(
+            !has_reset_vote_after_downtime(&mut harness, 16 * 60),
+            "the pool consents to a later reset"
+        );
+    }
 }
 
 #[test]
