@@ -19,3 +19,6 @@ The cost is that downtimes add up: a reset expires once its pool has been stoppe
 
 **Limit.** A pool without a record that signs on a late clock, and only then receives an old certificate of a later round from a peer, still ends its reset votes, and needs the command again. It cannot distinguish that from a resumption after a command whose clock was ahead.
 `old_certificate_after_a_start_with_a_late_clock_does_not_end_the_reset_votes` is expected to fail.
+
+**A cost of counting only observed rounds,** found by a reviewing tester, a model, on node processes. A forward step of a running pool's clock counts as downtime, so a start after 480 s
+and a step of 480 s expired the reset. That is safe, and the pool reports it. No fix was tried: the step may be a pause of the machine. `forward_clock_step_is_no_downtime_of_a_reset_pool` is expected to fail.

@@ -767,6 +767,22 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "no reset vote after a step of 480 s")]
+    fn forward_clock_step_is_no_downtime_of_a_reset_pool() {
+        for step_s in [60, 480] {
+            let mut harness = reset_stopped_pool(true);
+            assert!(has_reset_vote_after_downtime(&mut harness, 480));
+            harness.now += Duration::from_secs(step_s);
+            harness.run_rounds(3);
+            // A restart without downtime shows what the signing record has stored.
+            assert!(
+                has_reset_vote_after_downtime(&mut harness, 0),
+                "no reset vote after a step of {step_s} s"
+            );
+        }
+    }
+
+    #[test]
     #[should_panic(expected = "no reset vote; is_clock_late: true")]
     fn old_certificate_after_a_start_with_a_late_clock_does_not_end_the_reset_votes() {
         let (mut peer, _) = create_confirmed_chain();
