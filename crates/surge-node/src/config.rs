@@ -13,7 +13,7 @@ use surge_consensus::BlockHash;
 
 use crate::api::ApiConfig;
 
-const LINK_MBIT_S_RANGE: RangeInclusive<f64> = 0.1..=100_000.0;
+pub(crate) const LINK_MBIT_S_RANGE: RangeInclusive<f64> = 0.1..=100_000.0;
 const DELAY_MS_RANGE: RangeInclusive<f64> = 0.0..=2_000.0;
 
 /// Why a configuration file was rejected.
@@ -124,6 +124,8 @@ pub struct LinkEmulation {
     /// A JSON array of peer socket addresses; all datagrams to and from them are dropped. The node
     /// reads it every 100 ms, so replace it by renaming. A missing file blocks no address.
     pub partition_file: Option<PathBuf>,
+    /// A JSON number that replaces `mbit_s` while the file exists. It is read like `partition_file`.
+    pub rate_file: Option<PathBuf>,
 }
 
 /// Destinations that share a one-way delay.
@@ -215,10 +217,11 @@ impl NodeConfig {
             &mut self.data_directory,
         ];
         let link = self.link_emulation.as_mut();
-        let partition_file = link.and_then(|link| link.partition_file.as_mut());
+        let link_files = (link.into_iter())
+            .flat_map(|link| link.partition_file.iter_mut().chain(&mut link.rate_file));
         for path in paths
             .into_iter()
-            .chain(partition_file)
+            .chain(link_files)
             .chain(&mut self.signing_record_file)
         {
             *path = directory.join(&path);

@@ -438,6 +438,8 @@ pub struct FaultRecord {
     pub core_count: Option<f64>,
     /// Set if `kind` is `SlowDisk`.
     pub sync_ms: Option<u64>,
+    /// Set if `kind` is `SlowLink`.
+    pub link_mbit_s: Option<f64>,
     /// The scenario's seed, from which colluding targets derive each other's keys.
     pub seed: u64,
 }

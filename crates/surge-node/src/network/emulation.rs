@@ -10,13 +10,14 @@ use std::{
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use serde::de::DeserializeOwned;
 
 use super::{Datagram, rate_limiter::RateLimiter};
-use crate::config::{LinkEmulation, convert_to_bytes_per_s};
+use crate::config::{LINK_MBIT_S_RANGE, LinkEmulation, convert_to_bytes_per_s};
 
 /// A datagram that would wait longer than this for the link is dropped.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
-const PARTITION_READ_INTERVAL: Duration = Duration::from_millis(100);
+const FILE_READ_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One direction of the link.
 pub struct LinkQueue {
@@ -64,8 +65,10 @@ pub struct EmulatedLink {
     rng: SmallRng,
     default_delay_ms: f64,
     delays_ms: HashMap<SocketAddr, f64>,
+    default_mbit_s: f64,
     partition_file: Option<PathBuf>,
-    next_partition_read: Instant,
+    rate_file: Option<PathBuf>,
+    next_file_read: Instant,
     blocked_addresses: HashSet<SocketAddr>,
 }
 
@@ -84,8 +87,10 @@ impl EmulatedLink {
             rng: SmallRng::seed_from_u64(loss_seed),
             default_delay_ms: config.default_delay_ms,
             delays_ms: delays_ms.collect(),
+            default_mbit_s: config.mbit_s,
             partition_file: config.partition_file.clone(),
-            next_partition_read: now,
+            rate_file: config.rate_file.clone(),
+            next_file_read: now,
             blocked_addresses: HashSet::new(),
         }
     }
@@ -121,23 +126,38 @@ impl EmulatedLink {
             .min()
     }
 
-    /// Reads the partition file if that is due.
-    pub fn refresh_partition(&mut self, now: Instant) {
-        if let Some(path) = &self.partition_file
-            && now >= self.next_partition_read
-        {
-            self.next_partition_read = now + PARTITION_READ_INTERVAL;
-            match read_addresses(path) {
-                Ok(addresses) => self.blocked_addresses = addresses,
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                    self.blocked_addresses.clear()
-                }
+    /// Reads the partition file and the rate file if that is due.
+    pub fn refresh_conditions(&mut self, now: Instant) {
+        if now < self.next_file_read {
+            return;
+        }
+        self.next_file_read = now + FILE_READ_INTERVAL;
+        if let Some(path) = &self.partition_file {
+            match read_optional_json(path) {
+                Ok(addresses) => self.blocked_addresses = addresses.unwrap_or_default(),
                 Err(error) => tracing::warn!(?path, %error, "cannot read the partition file"),
+            }
+        }
+        if let Some(path) = &self.rate_file {
+            match read_optional_json(path).map(|mbit_s| mbit_s.unwrap_or(self.default_mbit_s)) {
+                Ok(mbit_s) if LINK_MBIT_S_RANGE.contains(&mbit_s) => {
+                    for queue in [&mut self.uplink, &mut self.downlink] {
+                        queue.limiter.set_rate(convert_to_bytes_per_s(mbit_s));
+                    }
+                }
+                Ok(mbit_s) => {
+                    tracing::warn!(?path, mbit_s, "the rate is outside {LINK_MBIT_S_RANGE:?}")
+                }
+                Err(error) => tracing::warn!(?path, %error, "cannot read the rate file"),
             }
         }
     }
 }
 
-fn read_addresses(path: &Path) -> io::Result<HashSet<SocketAddr>> {
-    Ok(serde_json::from_slice(&fs::read(path)?)?)
+/// Returns `None` if the file at `path` is missing or holds `null`.
+fn read_optional_json<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        bytes => Ok(serde_json::from_slice(&bytes?)?),
+    }
 }

@@ -24,6 +24,10 @@ impl RateLimiter {
         self.ready_at
     }
 
+    pub fn set_rate(&mut self, bytes_per_s: u64) {
+        self.bytes_per_s = bytes_per_s;
+    }
+
     pub fn consume_bytes(&mut self, now: Instant, byte_count: u64) {
         let start = self.ready_at.max(now - BURST_DURATION);
         self.ready_at = start + Duration::from_nanos(byte_count * 1_000_000_000 / self.bytes_per_s);

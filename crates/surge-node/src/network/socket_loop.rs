@@ -218,7 +218,7 @@ impl SocketLoop<'_> {
         let mut datagrams = Vec::new();
         let is_drained = self.socket.read_datagrams(&mut datagrams);
         if let Some(link) = &mut self.link {
-            link.refresh_partition(now);
+            link.refresh_conditions(now);
             datagrams
                 .drain(..)
                 .for_each(|datagram| link.enqueue_incoming(now, datagram));

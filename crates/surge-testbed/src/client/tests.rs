@@ -332,6 +332,7 @@ fn convergence_ends_at_the_common_tip_and_backfill_at_the_whole_history() {
         skew_ms: 0,
         core_count: None,
         sync_ms: None,
+        link_mbit_s: None,
         seed: 0,
     });
     fixture.advance_time(1_100);
@@ -540,6 +541,7 @@ fn convergence_excludes_a_node_that_another_outage_holds() {
             skew_ms: 0,
             core_count: None,
             sync_ms: None,
+            link_mbit_s: None,
             seed: 0,
         });
     }

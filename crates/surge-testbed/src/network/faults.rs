@@ -43,6 +43,7 @@ pub(super) fn plan_fault(
         skew_ms: fault.skew_ms.unwrap_or(0),
         core_count: fault.core_count,
         sync_ms: fault.sync_ms,
+        link_mbit_s: fault.link_mbit_s,
         seed,
     }
 }

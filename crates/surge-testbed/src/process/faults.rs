@@ -1,4 +1,4 @@
-//! Injects outages and CPU limits into node processes. A node runs all other faults itself, on schedule.
+//! Injects outages, CPU limits and link rates into node processes. A node runs all other faults itself, on schedule.
 
 use std::{collections::VecDeque, fs, os::unix::fs::FileExt, path::Path, time::Duration};
 
@@ -42,10 +42,9 @@ impl<'a> FaultInjector<'a> {
         endpoints: &'a [Endpoint],
         nodes: &'a mut [NodeProcess],
     ) -> Self {
-        let outages = faults
-            .iter()
-            .enumerate()
-            .filter(|(_, fault)| fault.kind.is_outage() || fault.kind == FaultKind::SlowCpu);
+        let outages = faults.iter().enumerate().filter(|(_, fault)| {
+            fault.kind.is_outage() || matches!(fault.kind, FaultKind::SlowCpu | FaultKind::SlowLink)
+        });
         let steps = outages.flat_map(|(index, fault)| {
             [
                 (fault.start_ms / 2, index, Step::Prepare),
@@ -109,7 +108,7 @@ impl<'a> FaultInjector<'a> {
             }
         }
         self.update_processes()?;
-        self.write_partitions()
+        self.write_link_conditions()
     }
 
     /// Starts, suspends or resumes each node, as all active faults together demand.
@@ -131,11 +130,12 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    fn write_partitions(&self) -> Result<()> {
+    fn write_link_conditions(&self) -> Result<()> {
         for process in self.nodes.iter() {
             process
                 .files
                 .write_partition(self.endpoints, self.iter_active())?;
+            process.files.write_link_rate(self.iter_active())?;
         }
         Ok(())
     }

@@ -23,6 +23,7 @@ use crate::{
 const GENESIS_FILE: &str = "genesis.json";
 const KEYS_FILE: &str = "keys.json";
 const PARTITION_FILE: &str = "partition.json";
+const LINK_RATE_FILE: &str = "link-rate.json";
 const DATA_DIRECTORY: &str = "data";
 
 /// Where one node can be reached.
@@ -87,6 +88,19 @@ impl NodeFiles {
         let peers = (0..endpoints.len()).filter(is_cut_off);
         let addresses = peers.map(|peer| endpoints[peer].address).collect_vec();
         write_transient_json(&self.partition_file, &addresses)
+    }
+
+    /// Sets the node's link to the lowest rate of `active_faults`, or to its normal rate.
+    pub fn write_link_rate<'a>(
+        &self,
+        active_faults: impl Iterator<Item = &'a FaultRecord>,
+    ) -> Result<()> {
+        let mbit_s = active_faults
+            .filter(|fault| fault.nodes.contains(&self.index))
+            .filter_map(|fault| fault.link_mbit_s)
+            .reduce(f64::min);
+        // The node reads `null` like a missing file.
+        write_transient_json(&self.directory.join(LINK_RATE_FILE), &mbit_s)
     }
 }
 
@@ -207,6 +221,7 @@ impl NetworkLayout<'_> {
             default_delay_ms: 0.0,
             delays: delays.collect(),
             partition_file: Some(PARTITION_FILE.into()),
+            rate_file: Some(LINK_RATE_FILE.into()),
         }
     }
 }

@@ -5,7 +5,9 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{CORE_COUNT_RANGE, MAX_DURATION_S, MAX_SYNC_MS, NetworkSettings, check_range};
+use super::{
+    CORE_COUNT_RANGE, LINK_MBIT_S_RANGE, MAX_DURATION_S, MAX_SYNC_MS, NetworkSettings, check_range,
+};
 
 /// One fault. Exactly one of `stake_fraction`, `region`, `nodes`, `relays` and `targets_of`
 /// selects its targets.
@@ -30,6 +32,8 @@ pub struct Fault {
     pub core_count: Option<f64>,
     /// Added to each `fsync` of the targets. Required by `slow_disk` and by no other kind.
     pub sync_ms: Option<u64>,
+    /// The capacity of the targets' links. Required by `slow_link` and by no other kind.
+    pub link_mbit_s: Option<f64>,
 }
 
 /// What happens to the targets of a fault.
@@ -70,6 +74,8 @@ pub enum FaultKind {
     SlowCpu,
     /// Each `fsync` for which a target waits takes `sync_ms` longer.
     SlowDisk,
+    /// The link of each target carries only `link_mbit_s`. Its configuration keeps the normal rate.
+    SlowLink,
     /// Thousands of idle and stalled connections occupy the targets' API. Processes only.
     StalledClients,
     /// The targets fill their blocks with valid transactions that no other node has. That is honest.
@@ -116,6 +122,7 @@ impl FaultKind {
                 Self::ClockSkew
                     | Self::SlowCpu
                     | Self::SlowDisk
+                    | Self::SlowLink
                     | Self::StalledClients
                     | Self::UnseenBodies
             )
@@ -193,6 +200,11 @@ impl Fault {
             ("skew_ms", self.skew_ms.is_some(), FaultKind::ClockSkew),
             ("core_count", self.core_count.is_some(), FaultKind::SlowCpu),
             ("sync_ms", self.sync_ms.is_some(), FaultKind::SlowDisk),
+            (
+                "link_mbit_s",
+                self.link_mbit_s.is_some(),
+                FaultKind::SlowLink,
+            ),
         ] {
             ensure!(
                 is_set == (self.kind == kind),
@@ -204,6 +216,11 @@ impl Fault {
             "core_count",
             self.core_count.unwrap_or(1.0),
             CORE_COUNT_RANGE,
+        )?;
+        check_range(
+            "link_mbit_s",
+            self.link_mbit_s.unwrap_or(1.0),
+            LINK_MBIT_S_RANGE,
         )?;
         check_range("sync_ms", self.sync_ms.unwrap_or(0), 0..=MAX_SYNC_MS)?;
         check_range(

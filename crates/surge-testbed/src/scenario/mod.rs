@@ -23,6 +23,7 @@ const BOOTSTRAP_NODE_COUNT: usize = 3;
 /// Upper bound on every time in a scenario, so that the times of a run fit a `RunTime`.
 const MAX_DURATION_S: f64 = 604_800.0;
 const CORE_COUNT_RANGE: RangeInclusive<f64> = 0.001..=1_024.0;
+const LINK_MBIT_S_RANGE: RangeInclusive<f64> = 0.1..=100_000.0;
 const MAX_SYNC_MS: u64 = 60_000;
 
 /// Everything that defines a run of `bench`, `simulate` or the commands for many hosts.
@@ -64,6 +65,9 @@ pub struct NetworkSettings {
     pub link_mbit_s: f64,
     /// Replaces `link_mbit_s` for the nodes without stake.
     pub relay_link_mbit_s: Option<f64>,
+    /// Replaces `link_mbit_s` for `slow_link_nodes`, also in their configuration.
+    pub slow_link_mbit_s: Option<f64>,
+    pub slow_link_nodes: Vec<usize>,
     pub loss_percent: f64,
     /// The CPU of each simulated host. It may be a fraction.
     pub cores_per_node: f64,
@@ -92,6 +96,8 @@ impl Default for NetworkSettings {
             relay_peers: Vec::new(),
             link_mbit_s: 10.0,
             relay_link_mbit_s: None,
+            slow_link_mbit_s: None,
+            slow_link_nodes: Vec::new(),
             loss_percent: 0.0,
             cores_per_node: 4.0,
             disk_sync_ms: 1.5,
@@ -181,7 +187,10 @@ impl NetworkSettings {
     /// Returns the capacity of the link of `node`.
     pub fn get_link_mbit_s(&self, node: usize) -> f64 {
         let is_relay = node >= self.node_count - self.relay_count;
-        (self.relay_link_mbit_s.filter(|_| is_relay)).unwrap_or(self.link_mbit_s)
+        let is_slow = self.slow_link_nodes.contains(&node);
+        (self.slow_link_mbit_s.filter(|_| is_slow))
+            .or(self.relay_link_mbit_s.filter(|_| is_relay))
+            .unwrap_or(self.link_mbit_s)
     }
 
     /// Returns the nodes from which `node` starts peer discovery.
@@ -225,9 +234,23 @@ impl NetworkSettings {
             )?;
         }
 
-        check_range("network.link_mbit_s", self.link_mbit_s, 0.1..=100_000.0)?;
+        check_range("network.link_mbit_s", self.link_mbit_s, LINK_MBIT_S_RANGE)?;
         if let Some(mbit_s) = self.relay_link_mbit_s {
-            check_range("network.relay_link_mbit_s", mbit_s, 0.1..=100_000.0)?;
+            check_range("network.relay_link_mbit_s", mbit_s, LINK_MBIT_S_RANGE)?;
+        }
+        ensure!(
+            self.slow_link_mbit_s.is_none() == self.slow_link_nodes.is_empty(),
+            "network.slow_link_mbit_s and network.slow_link_nodes must be set together"
+        );
+        if let Some(mbit_s) = self.slow_link_mbit_s {
+            check_range("network.slow_link_mbit_s", mbit_s, LINK_MBIT_S_RANGE)?;
+        }
+        for &node in &self.slow_link_nodes {
+            check_range(
+                "an element of network.slow_link_nodes",
+                node,
+                0..=self.node_count - 1,
+            )?;
         }
         ensure!(
             !self.colocate_relays || self.relays_per_pool > 0,

@@ -1,5 +1,9 @@
 //! Small forms of `scenarios/slow`.
 
+use std::ops::Range;
+
+use surge_testbed::network::LOAD_START_MS;
+
 use crate::{
     run::{Run, describe_fault, describe_surge},
     slow_links::iter_runs,
@@ -92,4 +96,25 @@ fn node_with_an_empty_slow_disk_confirms_many_blocks_per_sync() {
     ));
     assert!(run.iter_blocks(0..250).count() > 30);
     assert!(run.count_confirmations(4, 300..330) > 0);
+}
+
+#[test]
+fn slow_link_caps_its_targets_only_while_it_lasts() {
+    let run = Run::new(&format!(
+        "{}{}link_mbit_s = 0.1",
+        describe_surge(6, 100),
+        describe_fault("slow_link", 5..6, 5..45)
+    ));
+    let get_received_bytes_s = |node: usize, period_s: Range<u32>| {
+        let [start_bytes, end_bytes] = [period_s.start, period_s.end].map(|time_s| {
+            let mut samples = run.simulation.record.nodes[node].samples.iter();
+            let sample = samples.find(|sample| sample.at_ms >= LOAD_START_MS + time_s * 1_000);
+            sample.unwrap().received_ip_bytes
+        });
+        (end_bytes - start_bytes) / period_s.len() as u64
+    };
+    assert!(get_received_bytes_s(0, 15..35) > 17_000);
+    // The counter includes the packets that still wait for the downlink.
+    assert!(get_received_bytes_s(5, 15..35) < 15_000);
+    assert!(get_received_bytes_s(5, 55..95) > 17_000);
 }

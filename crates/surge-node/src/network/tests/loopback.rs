@@ -176,6 +176,18 @@ fn the_downlink_keeps_its_cap() {
 }
 
 #[test]
+fn the_rate_file_replaces_the_cap() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("link-rate.json");
+    fs::write(&path, "2.0").unwrap();
+    let link = LinkEmulation {
+        rate_file: Some(path),
+        ..create_link(1_000.0, 80.0, 0.0)
+    };
+    check_transfer(None, Some(&link));
+}
+
+#[test]
 fn the_partition_file_cuts_and_restores_a_link() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("partition.json");

@@ -23,5 +23,6 @@ fn create_link(mbit_s: f64, rtt_ms: f64, loss_percent: f64) -> LinkEmulation {
         default_delay_ms: rtt_ms / 2.0,
         delays: Vec::new(),
         partition_file: None,
+        rate_file: None,
     }
 }

@@ -149,6 +149,7 @@ impl RunRecord {
             skew_ms: 0,
             core_count: None,
             sync_ms: None,
+            link_mbit_s: None,
             seed: 0,
         });
     }

@@ -18,8 +18,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 impl Transport<'_> {
     /// Processes a packet that reaches the downlink at `now`.
     pub fn receive_packet(&mut self, now: Timestamp, packet: Packet) {
-        self.downlink_free_time =
-            self.downlink_free_time.max(now) + self.get_transmission_time(packet.size_bytes, 1.0);
+        self.downlink_free_time = self.downlink_free_time.max(now)
+            + self.get_transmission_time(now, packet.size_bytes, 1.0);
         self.counters.received_ip_bytes += packet.size_bytes as u64;
         match packet.payload {
             Payload::Dial { remote_peer: peer } => {

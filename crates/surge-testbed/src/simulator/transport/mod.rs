@@ -13,6 +13,7 @@ mod uplink;
 use std::{
     collections::{BTreeMap, VecDeque},
     net::SocketAddr,
+    ops::Range,
     time::Duration,
 };
 
@@ -61,6 +62,9 @@ pub struct Transport<'a> {
     pub counters: TrafficCounters,
     world: &'a World<'a>,
     node: usize,
+    link_mbit_s: f64,
+    /// The periods in which a fault replaces `link_mbit_s`, each with its rate.
+    slow_link_periods: Vec<(Range<Timestamp>, f64)>,
     rng: ChaCha8Rng,
     connections: BTreeMap<PeerId, Box<Connection>>,
     last_peer: PeerId,
@@ -74,10 +78,17 @@ pub struct Transport<'a> {
 
 impl<'a> Transport<'a> {
     pub fn new(world: &'a World<'a>, node: usize, rng: ChaCha8Rng) -> Self {
+        let faults = (world.plan.faults.iter()).filter(|fault| fault.nodes.contains(&node));
+        let slow_link_periods = faults.filter_map(|fault| {
+            let period = world.get_timestamp(fault.start_ms)..world.get_timestamp(fault.end_ms);
+            Some((period, fault.link_mbit_s?))
+        });
         Self {
             counters: TrafficCounters::default(),
             world,
             node,
+            link_mbit_s: world.plan.scenario.network.get_link_mbit_s(node),
+            slow_link_periods: slow_link_periods.collect(),
             rng,
             connections: BTreeMap::new(),
             last_peer: PeerId(0),
@@ -249,8 +260,16 @@ impl<'a> Transport<'a> {
     }
 
     /// Returns the time for which a packet occupies `link_share` of one direction of the link.
-    fn get_transmission_time(&self, size_bytes: usize, link_share: f64) -> Duration {
-        let mbit_s = self.world.plan.scenario.network.get_link_mbit_s(self.node) * link_share;
+    fn get_transmission_time(
+        &self,
+        now: Timestamp,
+        size_bytes: usize,
+        link_share: f64,
+    ) -> Duration {
+        let slow_periods = self.slow_link_periods.iter();
+        let slow_rates =
+            slow_periods.filter_map(|(period, mbit_s)| period.contains(&now).then_some(*mbit_s));
+        let mbit_s = slow_rates.reduce(f64::min).unwrap_or(self.link_mbit_s) * link_share;
         Duration::from_micros((size_bytes as f64 * 8.0 / mbit_s).ceil() as u64)
     }
 }
