@@ -145,6 +145,36 @@ fn batcher_and_liquidator_act_only_on_what_their_feed_lists() {
 }
 
 #[test]
+fn batcher_omits_an_order_whose_cancellation_lands_long_after_its_refusal() {
+    let workload = create_workload(LOAD).unwrap();
+    let exchange = workload.exchange.as_ref().unwrap();
+    let (config, _) = begin_genesis_batch(&workload);
+    let mut generator = workload.generate(&config, Timestamp(0));
+    let mut ids_by_row = std::collections::BTreeMap::new();
+    for end_ms in (0..35_000).step_by(100) {
+        for item in generator.generate_until(end_ms) {
+            if let Some(submission) = item.submissions.first() {
+                let row = item.row_index as u32;
+                generator.apply_feedback(row, RowFeedback::Admitted { entry_node: 0 });
+                ids_by_row.insert(row, submission.transaction_id);
+            }
+        }
+    }
+    let mut races = (exchange.cancelled_orders.iter().sorted())
+        .filter(|(_, order)| !exchange.resting_orders.contains(order));
+    let ((&cancellation, cancelled_order), (_, &open_order)) = races.next_tuple().unwrap();
+    generator.apply_feedback(cancellation, RowFeedback::StateChanged(RowState::Refused));
+    for end_ms in [200_000, 200_100] {
+        generator.generate_until(end_ms);
+    }
+    for row in [cancelled_order, &cancellation, &open_order] {
+        generator.apply_feed_event(0, MarketEvent::Included(ids_by_row[row]));
+    }
+    let settlement = generator.generate_until(200_200).into_iter().exactly_one();
+    assert_eq!(settlement.unwrap().effects.settled_rows[..], [open_order]);
+}
+
+#[test]
 fn invalid_exchange_names_its_cause() {
     for (old, new, cause) in [
         ("start_s = 20", "", "needs the first 20000 ms"),
