@@ -12,5 +12,5 @@ accounts and parameters. The test for a suspended process read the wall clock to
 
 **Cost.** None.
 
-**Test.** `queries::the_current_slot_follows_the_state_machine_instead_of_the_wall_clock` in `surge-node/tests/api`.
+**Test.** `queries::the_current_slot_follows_the_state_machine_instead_of_the_wall_clock` in `surge-api/tests/api`.
 It failed before the fix.

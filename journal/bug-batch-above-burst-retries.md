@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `access::a_batch_just_above_the_burst_is_not_told_to_retry` in `surge-node/tests/api`. It got 429 before the fix.
+**Test.** `access::a_batch_just_above_the_burst_is_not_told_to_retry` in `surge-api/tests/api`. It got 429 before the fix.

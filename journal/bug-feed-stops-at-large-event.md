@@ -15,4 +15,4 @@ failing. An event's transactions are encoded in chunks of 1 MiB as the client re
 **Cost.** A client can exceed its 32 MiB by one body.
 
 **Test.** `large_responses::a_feed_delivers_a_large_event_although_filters_fill_the_quota_of_its_client` in
-`surge-node/tests/api`. Its connections were reset before the fix.
+`surge-api/tests/api`. Its connections were reset before the fix.

@@ -35,7 +35,7 @@ Taking both scans of a backup at one instant was not enough: it helps neither ex
 **Cost.** One entry of 43 B per block. One pass over all retained transactions, and on a pruned node one over the UTxO set with a lookup per transaction, at the first start after the upgrade, and one over
 the UTxO set for a truncation; history routes answer 503 meanwhile. Neither was timed. Earlier releases ignore the new entries.
 
-**Tests.** `restored_index` in `surge-node/tests/api`. All four failed before the fix, one with the original panic.
+**Tests.** `restored_index` in `surge-api/tests/api`. All four failed before the fix, one with the original panic.
 
 **Regression,** found by a second tester, a model. One damaged object that no peer could supply restarted the comparison of
 postings without end, so an intact index answered 503 after the upgrade. An unreadable block is now compared by its count

@@ -9,4 +9,4 @@
 **Fix.** A failure has the type of a native script. Lucid then requests that script's JSON: it gets the right script, or throws.
 A Plutus type could give it the wrong language, and a body that is not JSON would break other clients.
 
-**Test.** `crates/surge-node/tests/api/evidence.rs` checks the field, and failed before.
+**Test.** `crates/surge-api/tests/api/evidence.rs` checks the field, and failed before.

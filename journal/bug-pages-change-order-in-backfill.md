@@ -56,7 +56,7 @@ The tester rates that as worse for Mesh than the mixed orders, because it needs 
 [command, the example and the dashboard](bug-payment-fails-during-backfill.md) fall back to the order by reference, but an unmodified SDK does not.
 Removing the exceptions moved four tests to `/by-reference`. Their expectations for the default order are expected failures in `paging::known_issues`.
 
-**Tests.** `paging` in `surge-node/tests/api`. With the first fix, `pages_of_two_nodes_under_one_block_form_one_list_during_a_backfill`
+**Tests.** `paging` in `surge-api/tests/api`. With the first fix, `pages_of_two_nodes_under_one_block_form_one_list_during_a_backfill`
 omitted 4 of 20 outputs. With the exceptions, these failed:
 `blockfrost_pages_that_start_during_a_backfill_form_one_list_across_a_restart`,
 `blockfrost_pages_of_two_nodes_form_one_list_for_a_client_that_listed_during_a_backfill` and

@@ -13,6 +13,6 @@ view's chain too. Evaluation also takes its outputs from it.
 
 **Cost.** The pending route answers 503 while a restarted node reads its admissions back, even for an included transaction.
 
-**Test.** `blockfrost::a_block_that_arrives_during_a_query_hides_no_transaction` in `surge-node/tests/api` gives the
+**Test.** `blockfrost::a_block_that_arrives_during_a_query_hides_no_transaction` in `surge-api/tests/api` gives the
 block to the pending view alone. It got 404 before the fix.
 `pending_route_asserts_no_absence_until_the_admissions_are_read_back` gets 404 without the check of the view.

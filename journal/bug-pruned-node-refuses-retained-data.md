@@ -31,7 +31,7 @@ hash of it. Fetching that block from an unpruned peer, and rewriting its posting
 retained. It holds up to 5 s of confirmed blocks in memory. A snapshot sync costs it one pass over both sets before the import,
 and the disk space of the skipped blocks for up to `retained_block_count` further blocks. None of this was measured.
 
-**Tests.** In `surge-node/tests/api`: `an_output_of_a_pruned_transaction_is_known_until_its_spender_is_pruned`,
+**Tests.** In `surge-api/tests/api`: `an_output_of_a_pruned_transaction_is_known_until_its_spender_is_pruned`,
 `a_pruned_node_lists_the_runs_of_a_script_unless_one_of_them_is_pruned`,
 `a_feed_resumes_after_a_pruned_match_that_its_client_has_received` and
 `token_metadata_survives_a_mint_without_metadata_and_pruning`, and the tests of `pruning.rs` for snapshots, restarts, crashes and datums. Each failed before the fix.

@@ -20,5 +20,5 @@ process, as `docs/storage.md` specifies, even if a query caused the read.
 
 **Cost.** None.
 
-**Test.** `blockfrost::pending_amounts_above_the_supply_are_summed_exactly` in `surge-node/tests/api`. It
+**Test.** `blockfrost::pending_amounts_above_the_supply_are_summed_exactly` in `surge-api/tests/api`. It
 panicked in `compute_charges` before the fix.

@@ -13,4 +13,4 @@ That covers a backup under a replaced admin token, and anonymous streams once a 
 **Cost.** None.
 
 **Tests.** `only_the_streams_of_a_removed_token_end` and `a_refusal_names_an_unknown_token` in
-`surge-node/tests/api/access.rs`. Both failed before the fix.
+`surge-api/tests/api/access.rs`. Both failed before the fix.

@@ -15,4 +15,4 @@ The same tester's 404 while admissions are read back ended with the [aligned pen
 **Cost.** Those queries answer 503.
 
 **Test.** `a_spend_that_only_the_store_has_confirmed_does_not_stand_for_a_skipped_one` and
-`a_pending_output_is_not_called_unspent_without_evidence` in `surge-node/tests/api`. Both got 200 before the fix.
+`a_pending_output_is_not_called_unspent_without_evidence` in `surge-api/tests/api`. Both got 200 before the fix.

@@ -14,7 +14,7 @@ Rebuilding the index removes that limit.
 
 **Cost.** The history index grows by the JSON of each CIP-25 entry. Earlier releases ignore the new field.
 
-**Tests.** In `surge-node/tests/api`: `token_metadata_survives_a_mint_without_metadata_and_pruning`,
+**Tests.** In `surge-api/tests/api`: `token_metadata_survives_a_mint_without_metadata_and_pruning`,
 `a_deregistered_account_has_the_epoch_of_its_deregistration`,
 `a_failed_script_has_only_collateral_inputs_and_is_no_run_of_its_script` and
 `a_genesis_pool_has_a_reward_address_of_its_network`. Each failed before the fix.

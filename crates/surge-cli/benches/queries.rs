@@ -15,12 +15,12 @@ use clap::Parser;
 use futures_util::TryStreamExt;
 use rand::Rng;
 use reqwest::{Client, RequestBuilder};
+use surge_api::types::{ActivityReport, ChainEvent, NodeStatus, UnspentOutput};
 use surge_crypto::ed25519::SecretKey;
 use surge_ledger::{
     Address, BuiltTransaction, LedgerParameters, Output, OutputReference, TransactionBuilder,
     TransactionId, Value,
 };
-use surge_node::api::types::{ActivityReport, ChainEvent, NodeStatus, UnspentOutput};
 use surge_testbed::devnet::DevnetManifest;
 use surge_testbed::key_file::{KeyRole, read_signing_key};
 use surge_testbed::{driver::NodeApi, report::Percentiles};

@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use serde_json::json;
+use surge_api::types::PendingEvent;
 use surge_consensus::Genesis;
 use surge_ledger::TransactionId;
-use surge_node::api::types::PendingEvent;
 use surge_node::{NodeConfig, get_time, read_json};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};

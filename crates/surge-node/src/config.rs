@@ -9,9 +9,8 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use surge_api::ApiConfig;
 use surge_consensus::BlockHash;
-
-use crate::api::ApiConfig;
 
 pub(crate) const LINK_MBIT_S_RANGE: RangeInclusive<f64> = 0.1..=100_000.0;
 const DELAY_MS_RANGE: RangeInclusive<f64> = 0.0..=2_000.0;

@@ -1,17 +1,14 @@
 //! The production driver of the protocol state machine: QUIC, link emulation, worker threads, disk
-//! writes, metrics and the HTTP API. Start with [`run_node`] and [`NodeConfig`].
+//! writes and the threads of the API. Start with [`run_node`] and [`NodeConfig`].
 
-pub mod api;
-pub mod metrics;
-
-mod clock;
 mod config;
 mod driver;
 mod error;
 mod files;
 mod network;
-mod reactor;
 mod signing_record;
+
+use surge_runtime::{clock, metrics};
 
 pub use clock::{get_time, get_uptime};
 pub use config::{

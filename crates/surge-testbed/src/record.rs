@@ -7,10 +7,10 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use strum::EnumCount;
+pub use surge_api::types::BlockPoint;
+use surge_api::types::{Inclusion, TransactionStatus};
 use surge_consensus::BlockHash;
 use surge_ledger::{PoolId, TransactionId};
-pub use surge_node::api::types::BlockPoint;
-use surge_node::api::types::{Inclusion, TransactionStatus};
 
 use crate::{
     client::is_honest,

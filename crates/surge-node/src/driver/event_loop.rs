@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use surge_api::{ApiState, Submission};
 use surge_crypto::codec;
 use surge_protocol::{
     Event, InputQueue, Job, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority,
@@ -22,7 +23,6 @@ use super::{
     Shared, disk::WriteRequest, pending_writes::PendingWrites, signature_log::SignedMessage,
 };
 use crate::{
-    api::{ApiState, Submission},
     clock::{self, MonotonicClock},
     network::{Command, Network, NetworkEvent},
 };

@@ -32,6 +32,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use surge_api::{ApiConfig, ApiState};
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
 use surge_protocol::{Event, Node, ProtocolLimits, StateMachine, votes::VoteCache};
 use surge_storage::{Database, StorageError};
@@ -50,7 +51,6 @@ use self::{
 };
 use crate::{
     NodeConfig, NodeError, SigningRecordFile,
-    api::{self, ApiState},
     clock::MonotonicClock,
     files,
     metrics::Metrics,
@@ -92,7 +92,7 @@ pub fn run_node(config_file: &Path, hooks: DriverHooks) -> Result<(), NodeError>
     let mut is_restart = false;
     loop {
         let config = running.lock().config.clone();
-        let runtime = crate::reactor::build_runtime()?;
+        let runtime = surge_api::build_runtime()?;
         let result = Instance::start(config_file, &config, &running, &hooks, &runtime)
             .map(|instance| instance.run(&config));
         runtime.shutdown_timeout(API_SHUTDOWN_TIMEOUT);
@@ -394,12 +394,12 @@ fn bind_sockets(
 /// Serves the API until a signal arrives. The state machine stops only after the API, so that the
 /// submissions in progress get their answers.
 fn spawn_api(
-    config: watch::Receiver<api::ApiConfig>,
+    config: watch::Receiver<ApiConfig>,
     listener: TcpListener,
     api: Arc<ApiState>,
     shared: Arc<Shared>,
 ) -> io::Result<()> {
-    let server = api::serve(listener, config, api, tasks::listen_for_signals()?);
+    let server = surge_api::serve(listener, config, api, tasks::listen_for_signals()?);
     tokio::spawn(async move {
         if let Err(error) = server.await {
             tracing::error!(%error, "the API failed");

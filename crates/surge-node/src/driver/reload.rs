@@ -4,13 +4,14 @@ use std::{collections::BTreeSet, net::SocketAddr, path::PathBuf, sync::Arc, time
 
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use surge_api::ApiConfig;
 use surge_consensus::{ChainConfig, NodeKeys};
 use surge_crypto::{ed25519, kes};
 use surge_protocol::{Event, Problem};
 use tokio::{signal::unix::Signal, sync::watch, task::block_in_place};
 
 use super::{Shared, settings::Resolver};
-use crate::{NodeConfig, NodeError, api::ApiConfig, files, get_time, metrics::Metrics};
+use crate::{NodeConfig, NodeError, files, get_time, metrics::Metrics};
 
 /// Names are resolved this often, which covers both failures and changed records.
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(15);

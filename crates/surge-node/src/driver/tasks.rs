@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use surge_api::Submission;
 use surge_consensus::{ChainConfig, Height};
 use surge_protocol::Event;
 use tokio::{
@@ -15,7 +16,7 @@ use tokio::{
 };
 
 use super::{Input, Shared};
-use crate::{api::Submission, files};
+use crate::files;
 
 /// Bound on the submissions that the state machine has not answered. As many more may be queued.
 pub const MAX_OUTSTANDING_SUBMISSION_COUNT: usize = 8192;

@@ -8,9 +8,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, future::try_join_all, stream};
+use surge_api::types::{Block, BlockObjects, CommitteeReport, NodeStatus};
 use surge_consensus::Genesis;
 use surge_ledger::TransactionId;
-use surge_node::api::types::{Block, BlockObjects, CommitteeReport, NodeStatus};
 
 use super::{
     Promise, ReplaySummary,

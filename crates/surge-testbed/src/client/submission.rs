@@ -29,7 +29,7 @@ pub(super) const INVALID_RETRY_MS: RunTime = 45_000;
 /// Depth on its own node at which a client stops following a transaction.
 pub(super) const SETTLED_DEPTH: usize = 3;
 /// Upper bounds on one request.
-const MAX_BATCH_COUNT: usize = surge_node::api::types::MAX_SUBMIT_BATCH_COUNT;
+const MAX_BATCH_COUNT: usize = surge_api::types::MAX_SUBMIT_BATCH_COUNT;
 const MAX_BATCH_BYTES: usize = 500_000;
 
 /// Transactions that a driver submits to one node, in order.

@@ -14,12 +14,12 @@ use reqwest::{
     header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, RETRY_AFTER},
 };
 use serde::de::DeserializeOwned;
-use surge_consensus::BlockHash;
-use surge_ledger::{Address, TransactionId};
-use surge_node::api::types::{
+use surge_api::types::{
     Block, ChainEvent, HexBytes, NodeStatus, PendingEvent, StatusBatchRequest, SubmitBatchRequest,
     SubmitOutcome, TransactionReport, UNKNOWN_ORDER_HEADER,
 };
+use surge_consensus::BlockHash;
+use surge_ledger::{Address, TransactionId};
 
 use crate::{
     client::{BlockContents, REQUEST_TIMEOUT},

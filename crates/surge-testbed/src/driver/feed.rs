@@ -4,8 +4,8 @@ use std::{pin::pin, sync::mpsc::Sender};
 
 use anyhow::Result;
 use futures_util::TryStreamExt;
+use surge_api::types::PendingEvent;
 use surge_ledger::Address;
-use surge_node::api::types::PendingEvent;
 
 use super::{NodeApi, generator::Feedback, observer::RECONNECT_INTERVAL};
 use crate::workload::MarketEvent;

@@ -4,7 +4,7 @@ use std::{pin::pin, time::Duration};
 
 use anyhow::Result;
 use futures_util::TryStreamExt;
-use surge_node::api::types::ChainEvent;
+use surge_api::types::ChainEvent;
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{Input, NodeApi, RunClock, metrics};

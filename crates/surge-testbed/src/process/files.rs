@@ -11,8 +11,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use surge_api::ApiConfig;
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
-use surge_node::{DelayGroup, LinkEmulation, NodeConfig, PeerConfig, api::ApiConfig};
+use surge_node::{DelayGroup, LinkEmulation, NodeConfig, PeerConfig};
 
 use crate::{
     network::NetworkPlan,

@@ -5,9 +5,9 @@ use std::{
     sync::Arc,
 };
 
+use surge_api::cursor::{Cursor, CursorSource, CursorStep};
 use surge_consensus::{AppliedBlock, BlockHash, Timestamp};
 use surge_ledger::TransactionId;
-use surge_node::api::cursor::{Cursor, CursorSource, CursorStep};
 use surge_protocol::{
     ChainView, Expiry, Readiness, Store, SubmissionId, TransactionLocation,
     mempool::{TransactionState, get_transaction_state},

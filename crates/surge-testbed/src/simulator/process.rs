@@ -4,9 +4,9 @@ use std::{mem, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::Rng;
+use surge_api::ApiError;
 use surge_consensus::Timestamp;
 use surge_ledger::{VerifiedTransaction, verify_transactions};
-use surge_node::api::ApiError;
 use surge_protocol::{
     ClientKey, Event, InputQueue, Job, JobResult, Node, NodeSettings, Notification, Output, Record,
     StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WorkerPool, WriteTicket,

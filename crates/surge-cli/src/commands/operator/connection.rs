@@ -5,8 +5,8 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use surge_api::types::{TransactionReport, TransactionStatus};
 use surge_ledger::TransactionId;
-use surge_node::api::types::{TransactionReport, TransactionStatus};
 use surge_testbed::client::REQUEST_TIMEOUT;
 use surge_testbed::driver::{NodeApi, UnknownOutcome};
 use tokio::time::Instant;

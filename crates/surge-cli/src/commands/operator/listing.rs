@@ -1,8 +1,8 @@
 //! Reads all pages of the unspent outputs of an address, a stake address or a credential.
 
 use anyhow::{Context, Result};
+use surge_api::types::{REFERENCE_ORDER_PREFIX, UnspentOutput};
 use surge_consensus::BlockHash;
-use surge_node::api::types::{REFERENCE_ORDER_PREFIX, UnspentOutput};
 use surge_testbed::driver::{NodeApi, UnknownOrder};
 
 const PAGE_SIZE: usize = 1_000;

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use surge_api::types::{Pool, StakeReport};
 use surge_consensus::{NodeKeys, Parameters};
 use surge_crypto::{codec, ed25519};
 use surge_ledger::{
     Coin, Credential, Epoch, JOINT_ENDORSEMENT_LABEL, Margin, ParameterProposal, PoolParameters,
     PoolUpdate, ProtocolVersion, RewardAddress, Slot, StakeAction, TransactionBuilder,
 };
-use surge_node::api::types::{Pool, StakeReport};
 use surge_node::{PUBLIC_FILE_MODE, read_json};
 use surge_testbed::key_file::KeyRole;
 

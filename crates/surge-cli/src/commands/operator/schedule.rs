@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use surge_api::types;
 use surge_consensus::{Committee, EpochContext, Genesis, StakeDistribution, evaluate_leadership};
 use surge_ledger::PoolStake;
-use surge_node::api::types;
 use surge_node::read_json;
 
 use super::connection::{NodeOptions, report_problems};

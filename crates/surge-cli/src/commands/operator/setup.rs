@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use surge_api::ApiConfig;
 use surge_consensus::{ChainRule, Genesis, NodeKeys};
 use surge_crypto::ed25519;
 use surge_ledger::{Address, Coin, GenesisOutput, LedgerGenesis, Value};
-use surge_node::api::ApiConfig;
 use surge_node::{
     NodeConfig, PRIVATE_FILE_MODE, PUBLIC_FILE_MODE, PeerConfig, check_setup, create_file,
     read_keys,

@@ -1,9 +1,9 @@
 //! `surge stake`.
 
 use anyhow::{Context, Result, ensure};
+use surge_api::types::Account;
 use surge_crypto::ed25519;
 use surge_ledger::{PoolId, RewardAddress, StakeAction, TransactionBuilder};
-use surge_node::api::types::Account;
 
 use super::key::get_reward_address;
 use super::wallet::{Wallet, WalletOptions};

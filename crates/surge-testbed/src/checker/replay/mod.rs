@@ -13,11 +13,11 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
+use surge_api::types::BlockObjects;
 use surge_consensus::{
     Announcement, AnnouncementId, BlockHash, ChainConfig, EbCommit, Genesis, Header,
 };
 use surge_ledger::{ProtocolVersion, TransactionId};
-use surge_node::api::types::BlockObjects;
 
 pub(super) use self::certificates::Voters;
 use self::{certificates::CertificateChecker, ledger::Ledger};

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use surge_api::types::BlockObjects;
 use surge_consensus::{
     Announcement, BlockBody, Bundle, ChainRule, EbCommit, EbProposal, EbReference, Header,
     HeaderDraft, Manifest, ManifestEntry, VoteSubject, testing::TestNetwork,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{Output, ProtocolVersion, TransactionBuilder, Value, compute_transaction_id};
-use surge_node::api::types::BlockObjects;
 
 use super::{BlockReport, EbReport, Replay, Voters};
 use crate::{

@@ -1,0 +1,235 @@
+//! The requests and responses of script evaluation, for which Blockfrost uses the formats of Ogmios.
+
+use std::collections::BTreeMap;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use itertools::Itertools;
+use serde::Deserialize;
+use serde_json::json;
+use surge_crypto::{Hash32, codec};
+use surge_ledger::{
+    Address, Datum, ExUnits, Language, Output, OutputReference, RedeemerPointer, RedeemerTag,
+    Script, ScriptExpression, TransactionError, TransactionId, Value,
+};
+use utoipa::IntoParams;
+
+use crate::error::{ApiError, ApiResult};
+use crate::types::HexBytes;
+
+/// The error code of Ogmios 6 for a failed script execution.
+const EXECUTION_FAILURE_CODE: u32 = 3010;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct EvaluationRequest {
+    pub cbor: HexBytes,
+    #[serde(default)]
+    additional_utxo_set: Vec<(AdditionalReference, AdditionalOutput)>,
+}
+
+impl EvaluationRequest {
+    /// Parses a transaction in base16 or base64.
+    pub fn from_text(text: &[u8]) -> ApiResult<Self> {
+        let text = text.trim_ascii();
+        let cbor = hex::decode(text).or_else(|_| BASE64_STANDARD.decode(text));
+        let cbor =
+            cbor.map_err(|_| ApiError::bad_request("the body is neither base16 nor base64"))?;
+        Ok(Self {
+            cbor: HexBytes(cbor),
+            additional_utxo_set: Vec::new(),
+        })
+    }
+
+    pub fn decode_additional_outputs(&self) -> ApiResult<BTreeMap<OutputReference, Output>> {
+        let outputs = self.additional_utxo_set.iter().map(|(reference, output)| {
+            Ok((
+                reference.tx_id.get_output_reference(reference.index),
+                output.to_output()?,
+            ))
+        });
+        outputs.collect()
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct AdditionalReference {
+    tx_id: TransactionId,
+    index: u16,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AdditionalOutput {
+    address: Address,
+    value: BTreeMap<String, Amounts>,
+    #[serde(alias = "datumHash")]
+    datum_hash: Option<Hash32>,
+    datum: Option<HexBytes>,
+    script: Option<AdditionalScript>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Amounts {
+    Single(u64),
+    ByName(BTreeMap<String, u64>),
+}
+
+#[derive(Deserialize)]
+enum AdditionalScript {
+    #[serde(rename = "native")]
+    Native(serde_json::Value),
+    #[serde(rename = "plutus:v1")]
+    V1(HexBytes),
+    #[serde(rename = "plutus:v2")]
+    V2(HexBytes),
+    #[serde(rename = "plutus:v3")]
+    V3(HexBytes),
+}
+
+impl AdditionalScript {
+    fn encode_script(&self) -> ApiResult<(Option<Language>, Vec<u8>)> {
+        Ok(match self {
+            Self::Native(script) => {
+                let report_error =
+                    || ApiError::bad_request(format!("invalid native script {script}"));
+                (
+                    None,
+                    codec::encode(&parse_native_script(script).ok_or_else(report_error)?),
+                )
+            }
+            Self::V1(bytes) => (Some(Language::V1), bytes.0.clone()),
+            Self::V2(bytes) => (Some(Language::V2), bytes.0.clone()),
+            Self::V3(bytes) => (Some(Language::V3), bytes.0.clone()),
+        })
+    }
+}
+
+impl AdditionalOutput {
+    /// Blockfrost documents `{coins, assets: {"policy.name": n}}`. Mesh nests each name under its
+    /// policy instead, and Lucid also sends `{ada: {lovelace}}`.
+    fn parse_value(&self) -> ApiResult<Value> {
+        let quantities = self.value.iter().flat_map(|(key, amounts)| match amounts {
+            Amounts::Single(quantity) => vec![(key.clone(), *quantity)],
+            Amounts::ByName(names) => Vec::from_iter(
+                names
+                    .iter()
+                    .map(|(name, quantity)| (format!("{key}.{name}"), *quantity)),
+            ),
+        });
+        let mut value = Value::default();
+        for (path, quantity) in quantities {
+            if matches!(path.as_str(), "coins" | "ada.lovelace") {
+                value.coin = quantity;
+            } else {
+                let unit = path.trim_start_matches("assets.").replace('.', "");
+                let asset = unit.parse().map_err(|error| {
+                    ApiError::bad_request(format!("invalid asset `{path}`: {error}"))
+                })?;
+                value = value.with_asset(asset, quantity);
+            }
+        }
+        Ok(value)
+    }
+
+    fn to_output(&self) -> ApiResult<Output> {
+        let datum = self.datum.as_ref().map(|bytes| Datum::Inline(&bytes.0));
+        let encoded = self
+            .script
+            .as_ref()
+            .map(AdditionalScript::encode_script)
+            .transpose()?;
+        let script = encoded.as_ref().map(|(language, bytes)| Script {
+            language: *language,
+            bytes,
+        });
+        let datum = datum.or(self.datum_hash.map(Datum::Hash));
+        Output::with_script(&self.address, &self.parse_value()?, datum, script)
+            .map_err(ApiError::bad_request)
+    }
+}
+
+/// Parses the JSON form of Ogmios 5.
+fn parse_native_script(script: &serde_json::Value) -> Option<ScriptExpression> {
+    use ScriptExpression::*;
+    if let Some(key_hash) = script.as_str() {
+        return Some(ScriptPubkey(key_hash.parse().ok()?));
+    }
+    let (name, operand) = script.as_object()?.iter().exactly_one().ok()?;
+    let parse_children = || {
+        operand
+            .as_array()?
+            .iter()
+            .map(parse_native_script)
+            .collect::<Option<_>>()
+    };
+    Some(match name.as_str() {
+        "all" => ScriptAll(parse_children()?),
+        "any" => ScriptAny(parse_children()?),
+        "startsAt" => InvalidBefore(operand.as_u64()?),
+        "expiresAt" => InvalidHereafter(operand.as_u64()?),
+        count => ScriptNOfK(count.parse().ok()?, parse_children()?),
+    })
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ResponseFormat {
+    /// The version of Ogmios whose response format to use: 5, the default, or 6.
+    #[serde(default)]
+    #[param(value_type = Option<u8>)]
+    version: Version,
+}
+
+#[derive(Clone, Copy, Default, Deserialize)]
+enum Version {
+    #[default]
+    #[serde(rename = "5")]
+    V5,
+    #[serde(rename = "6")]
+    V6,
+}
+
+impl ResponseFormat {
+    pub fn describe_result(
+        &self,
+        result: Result<Vec<(RedeemerPointer, ExUnits)>, TransactionError>,
+    ) -> serde_json::Value {
+        let wrap_v5 = |name: &str, content: serde_json::Value| json!({"type": "jsonwsp/response", "version": "1.0", "servicename": "ogmios", "methodname": "EvaluateTx", "result": {name: content}});
+        let wrap_v6 = |name: &str, content: serde_json::Value| json!({"jsonrpc": "2.0", "method": "evaluateTransaction", name: content, "id": null});
+        match (self.version, result) {
+            (Version::V5, Ok(redeemers)) => {
+                let entries = redeemers.iter().map(|(pointer, units)| {
+                    (
+                        pointer.to_string(),
+                        json!({"memory": units.memory, "steps": units.steps}),
+                    )
+                });
+                wrap_v5("EvaluationResult", entries.collect())
+            }
+            (Version::V5, Err(error)) => {
+                wrap_v5("EvaluationFailure", json!({"message": error.to_string()}))
+            }
+            (Version::V6, Ok(redeemers)) => {
+                wrap_v6("result", redeemers.iter().map(describe_v6_budget).collect())
+            }
+            (Version::V6, Err(error)) => wrap_v6(
+                "error",
+                json!({"code": EXECUTION_FAILURE_CODE, "message": error.to_string()}),
+            ),
+        }
+    }
+}
+
+fn describe_v6_budget((pointer, units): &(RedeemerPointer, ExUnits)) -> serde_json::Value {
+    let purpose = match pointer.tag {
+        RedeemerTag::Certificate => "publish".into(),
+        RedeemerTag::Withdrawal => "withdraw".into(),
+        tag => tag.to_string(),
+    };
+    json!({
+        "validator": {"purpose": purpose, "index": pointer.index},
+        "budget": {"memory": units.memory, "cpu": units.steps},
+    })
+}

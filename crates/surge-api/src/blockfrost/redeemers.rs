@@ -1,0 +1,122 @@
+//! Redeemers by transaction and by script.
+
+use std::time::{Duration, Instant};
+
+use axum::Extension;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use itertools::{Either, Itertools};
+use serde_json::{Value, json};
+use surge_crypto::{Hash28, Hash32};
+use surge_ledger::{RedeemerTag, VerifiedTransaction};
+use surge_protocol::TransactionLocation;
+
+use super::Paging;
+use crate::access::Client;
+use crate::chain::Chain;
+use crate::error::{ApiError, ApiResult};
+use crate::history::Term;
+use crate::paths::TransactionPath;
+use crate::routes::SharedState;
+use crate::state::QueryClass;
+
+/// A search passes every payment to a script, and reads every run of it, up to its page.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns the redeemers of `transaction`, or only those of `script_hash`.
+pub fn describe_redeemers(
+    chain: &Chain,
+    transaction: &VerifiedTransaction,
+    script_hash: Option<Hash28>,
+) -> ApiResult<Vec<Value>> {
+    let parameters = &chain.view.tip().praos.context().parameters.ledger;
+    let mut runs =
+        transaction.list_script_runs(|reference| chain.resolve_input(transaction, reference))?;
+    runs.retain(|run| script_hash.is_none_or(|hash| run.script_hash == hash));
+    let descriptions = runs.iter().map(|run| {
+        let purpose = match run.pointer.tag {
+            RedeemerTag::Certificate => "cert".into(),
+            RedeemerTag::Withdrawal => "reward".into(),
+            tag => tag.to_string(),
+        };
+        let data_hash = Hash32::digest(run.redeemer);
+        json!({
+            "tx_hash": transaction.id(),
+            "tx_index": run.pointer.index,
+            "purpose": purpose,
+            "script_hash": run.script_hash,
+            "redeemer_data_hash": data_hash,
+            "datum_hash": data_hash,
+            "unit_mem": run.units.memory.to_string(),
+            "unit_steps": run.units.steps.to_string(),
+            "fee": parameters.compute_execution_fee(run.units).to_string(),
+        })
+    });
+    Ok(descriptions.collect())
+}
+
+/// Lists the redeemers of a transaction that a block includes. `fee` is at the current prices.
+#[utoipa::path(get, path = "/api/v0/txs/{id}/redeemers", tag = "blockfrost", params(TransactionPath), responses((status = 200, body = Vec<Object>)))]
+pub async fn list_transaction_redeemers(
+    State(state): SharedState,
+    Path(path): Path<TransactionPath>,
+) -> ApiResult<Response> {
+    let describe =
+        move |chain: &Chain| describe_redeemers(chain, &chain.get_transaction(&path.id)?.0, None);
+    state.query_json(QueryClass::Bulk, describe).await
+}
+
+/// Lists the redeemers with which a script has spent, minted or acted on its account.
+#[utoipa::path(get, path = "/api/v0/scripts/{hash}/redeemers", tag = "blockfrost", params(("hash" = String, Path), Paging), responses((status = 200, body = Vec<Object>)))]
+pub async fn list_script_redeemers(
+    State(state): SharedState,
+    Extension(client): Extension<Client>,
+    Path(hash): Path<Hash28>,
+    Query(paging): Query<Paging>,
+) -> ApiResult<Response> {
+    let describe = move |chain: &Chain| {
+        let history = chain.request_history(&client)?;
+        let (start, is_reversed) = (Instant::now(), paging.is_reversed());
+        let iter_positions = |term| {
+            let positions = (history.iter_matches(&term)?)
+                .map_ok(|found| (found.location.height, found.location.index));
+            ApiResult::Ok(match is_reversed {
+                false => Either::Left(positions),
+                true => Either::Right(positions.rev()),
+            })
+        };
+        let lists: Vec<_> = Term::list_for_script(hash)
+            .into_iter()
+            .map(iter_positions)
+            .try_collect()?;
+        // A subsequence of `positions`, whose transactions need not be read, and so may be pruned.
+        let mut unexecuted = iter_positions(Term::UnexecutedScript(hash))?.peekable();
+        let positions = (lists.into_iter())
+            .kmerge_by(|left, right| match (left, right) {
+                (Ok(left), Ok(right)) => left != right && (left > right) == is_reversed,
+                _ => right.is_ok(),
+            })
+            .dedup_by(
+                |left, right| matches!((left, right), (Ok(left), Ok(right)) if left == right),
+            );
+        let redeemers = positions.map(|position| {
+            if start.elapsed() > SEARCH_TIMEOUT {
+                let message = format!("the search did not reach this page in {SEARCH_TIMEOUT:?}; use the other `order`, or /v1/feed");
+                return Err(ApiError::new(StatusCode::GATEWAY_TIMEOUT, message));
+            }
+            let (height, index) = position?;
+            let is_next = |next: &ApiResult<_>| !matches!(next, Ok(next) if *next != (height, index));
+            if unexecuted.next_if(is_next).transpose()?.is_some() {
+                return Ok(Vec::new());
+            }
+            let transaction = chain.get_transaction_at(TransactionLocation { height, index })?;
+            match transaction.is_valid() {
+                true => describe_redeemers(chain, &transaction, Some(hash)),
+                false => Ok(Vec::new()),
+            }
+        });
+        redeemers.process_results(|lists| paging.select_ordered_page(lists.flatten()))
+    };
+    state.query_json(QueryClass::History, describe).await
+}

@@ -1,0 +1,54 @@
+//! The HTTP API: `/v1`, the Blockfrost subset under `/api/v0`, metrics and the dashboard.
+//!
+//! The state machine publishes immutable views to [`ApiState`]. Queries read those views and the
+//! store on blocking threads, so they never delay consensus. Only a [`Submission`] travels back,
+//! after its signatures have been verified here.
+
+pub mod cursor;
+pub mod types;
+
+mod access;
+mod activity;
+mod base_url;
+mod blockfrost;
+mod chain;
+mod chain_objects;
+mod chunked_text;
+mod config;
+mod connections;
+mod dashboard;
+mod error;
+mod events;
+mod feed_filter;
+mod genesis_outputs;
+mod history;
+mod limits;
+mod listing_order;
+mod openapi;
+mod origin;
+mod outputs;
+mod owner;
+mod paging;
+mod paths;
+mod pending;
+mod pending_feed;
+mod quantity;
+mod quota;
+mod reactor;
+mod reference_cache;
+mod routes;
+mod scripts;
+mod server;
+mod state;
+mod submit;
+#[cfg(test)]
+mod testing;
+mod transaction_status;
+mod v1;
+
+pub use config::{ApiConfig, ApiToken, RateLimit, Secret};
+pub use error::ApiError;
+pub use reactor::build_runtime;
+pub use server::serve;
+pub use state::ApiState;
+pub use submit::Submission;
