@@ -105,16 +105,20 @@ fn slow_link_caps_its_targets_only_while_it_lasts() {
         describe_surge(6, 100),
         describe_fault("slow_link", 5..6, 5..45)
     ));
-    let get_received_bytes_s = |node: usize, period_s: Range<u32>| {
+    let get_sent_bytes_s = |node: usize, period_s: Range<u32>| {
         let [start_bytes, end_bytes] = [period_s.start, period_s.end].map(|time_s| {
             let mut samples = run.simulation.record.nodes[node].samples.iter();
             let sample = samples.find(|sample| sample.at_ms >= LOAD_START_MS + time_s * 1_000);
-            sample.unwrap().received_ip_bytes
+            sample.unwrap().sent_ip_bytes
         });
         (end_bytes - start_bytes) / period_s.len() as u64
     };
-    assert!(get_received_bytes_s(0, 15..35) > 17_000);
-    // The counter includes the packets that still wait for the downlink.
-    assert!(get_received_bytes_s(5, 15..35) < 15_000);
-    assert!(get_received_bytes_s(5, 55..95) > 17_000);
+    assert!(get_sent_bytes_s(5, 15..35) <= 12_500);
+    // Its downlink carries half of the load, so it executes the blocks late.
+    assert!(run.count_adoptions(5, 10..45) < run.count_adoptions(0, 10..45));
+    assert_eq!(
+        run.count_adoptions(5, 70..100),
+        run.count_adoptions(0, 70..100)
+    );
+    assert!(get_sent_bytes_s(5, 55..95) > 12_500);
 }

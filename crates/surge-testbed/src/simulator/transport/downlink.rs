@@ -18,8 +18,9 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 impl Transport<'_> {
     /// Processes a packet that reaches the downlink at `now`.
     pub fn receive_packet(&mut self, now: Timestamp, packet: Packet) {
-        self.downlink_free_time = self.downlink_free_time.max(now)
-            + self.get_transmission_time(now, packet.size_bytes, 1.0);
+        let start_time = self.downlink_free_time.max(now);
+        self.downlink_free_time =
+            start_time + self.get_transmission_time(start_time, packet.size_bytes, 1.0);
         self.counters.received_ip_bytes += packet.size_bytes as u64;
         match packet.payload {
             Payload::Dial { remote_peer: peer } => {
@@ -82,6 +83,12 @@ impl Transport<'_> {
             .min(now + connection.get_ack_delay());
         let mut readable_time = self.downlink_free_time;
         if readable_time > now + MAX_QUEUE_DELAY {
+            // A node that is unaware of its slow link keeps requesting more than it can receive.
+            // Real senders back off, so that excess waits in their queues, behind blocks and votes.
+            let bulk_streams = &frames.has_stream[Priority::Vote as usize + 1..];
+            if !self.slow_link_periods.is_empty() && !bulk_streams.contains(&true) {
+                readable_time = now + MAX_QUEUE_DELAY;
+            }
             readable_time += connection.get_retransmission_delay();
         }
         let loss_probability = self.world.plan.scenario.network.loss_percent / 100.0;

@@ -115,8 +115,9 @@ impl Transport<'_> {
         size_bytes: usize,
         payload: Payload,
     ) {
-        self.uplink_free_time = self.uplink_free_time.max(now)
-            + self.get_transmission_time(now, size_bytes, PACING_SHARE);
+        let start_time = self.uplink_free_time.max(now);
+        self.uplink_free_time =
+            start_time + self.get_transmission_time(start_time, size_bytes, PACING_SHARE);
         self.counters.sent_ip_bytes += size_bytes as u64;
         self.sent_packet_count += 1;
         let packet = Packet {
