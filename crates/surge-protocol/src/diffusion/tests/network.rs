@@ -85,7 +85,12 @@ pub struct Network {
 impl Network {
     /// Creates unconnected nodes on a chain with two pools.
     pub fn new(node_count: usize) -> Self {
-        let fixture = TestNetwork::new(ChainRule::Pipelined, &[1_000, 1_000]);
+        Self::with_stakes(node_count, &[1_000, 1_000])
+    }
+
+    /// Creates unconnected nodes on a chain with one pool for each of `stakes`.
+    pub fn with_stakes(node_count: usize, stakes: &[u64]) -> Self {
+        let fixture = TestNetwork::new(ChainRule::Pipelined, stakes);
         let now = fixture.config.start_time;
         let mut network = Self {
             fixture,

@@ -164,6 +164,26 @@ fn download_backlog_counts_only_offers_of_some_peers_with_stake() {
 }
 
 #[test]
+fn download_backlog_needs_offers_of_origins_with_a_third_of_all_shares() {
+    for (origin_count, has_backlog) in [(1, false), (2, true)] {
+        let mut network = Network::with_stakes(3, &[1_000; 5]);
+        for index in 0..60 {
+            let bundle = network.create_bundle(index / 2 % origin_count, 30);
+            network.nodes[1 + index % 2].publish_bundle(bundle);
+        }
+        (1..3).for_each(|peer| network.connect_nodes(0, peer));
+        network.run_for_ms(400);
+        let diffusion = &network.nodes[0].diffusion;
+        assert!(diffusion.gossip.offers.count_offers() > 20);
+        assert_eq!(
+            diffusion.download_backlog_bytes() > 0,
+            has_backlog,
+            "origin_count is {origin_count}"
+        );
+    }
+}
+
+#[test]
 fn spam_of_a_near_peer_does_not_precede_the_regular_bundle_of_a_far_peer() {
     let mut network = Network::new(3);
     let limits = DiffusionLimits {
