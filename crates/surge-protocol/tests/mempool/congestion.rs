@@ -79,6 +79,25 @@ fn without_selection_a_minute_is_admitted_and_then_release_stops_except_for_urge
     assert_eq!(node.select_body(1_000)[0], liquidation.id());
 }
 
+#[test]
+fn an_urgent_fee_is_admitted_while_the_backlog_of_an_outage_drains() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    for second in 0..100 {
+        count_admitted(&mut node, 8 * second..8 * second + 8);
+        node.advance_seconds(1);
+    }
+    let data = node.select_endorser_block(4 * SLOW_BYTES_PER_S).unwrap();
+    node.announce_endorser_block(&data);
+    node.commit_branch();
+    node.advance_seconds(1);
+    assert_eq!(count_admitted(&mut node, 2_000..2_001), 0);
+    let liquidation = create_bid(&network, 3_000, 1_000);
+    node.submit_transaction(&liquidation).unwrap();
+    node.advance_seconds(1);
+    assert_eq!(node.select_body(1_000)[0], liquidation.id());
+}
+
 /// Returns a bid of the size of a payment.
 pub fn create_padded_bid(
     network: &TestNetwork,
