@@ -2,7 +2,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::{Hash32, Sealed, codec, kes};
-use surge_ledger::{ProtocolVersion, Slot};
+use surge_ledger::Slot;
 
 use crate::{
     Anchor, AnnouncementId, BlockHash, Certificate, ChainConfig, ChainRule, EbData, EbError,
@@ -84,7 +84,7 @@ impl EbProposal {
         parameters: &Parameters,
     ) -> Result<(), EbProposalError> {
         ensure!(
-            parameters.protocol_version >= ProtocolVersion::V2
+            parameters.rules().has_eb_validity_bounds
                 || self.valid_until.or(self.work_level).is_none(),
             EbProposalError::UnsupportedField
         );

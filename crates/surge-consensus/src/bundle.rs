@@ -12,7 +12,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use surge_crypto::{Hash32, codec, ed25519, impl_byte_string_codec};
 use surge_ledger::{
-    MAX_TRANSACTION_BYTES, ProtocolVersion, Slot, TransactionError, VerifiedTransaction,
+    MAX_TRANSACTION_BYTES, ProtocolVersion, Rules, Slot, TransactionError, VerifiedTransaction,
     verify_transactions,
 };
 
@@ -110,7 +110,7 @@ impl Bundle {
         is_urgent: bool,
         transactions: Vec<Bytes>,
     ) -> Self {
-        if version >= ProtocolVersion::V2
+        if version.rules().has_packed_bundles
             && let Some(frame) = pack_transactions(&transactions)
         {
             let payload = Payload::Packed(&frame);
@@ -211,13 +211,14 @@ impl Bundle {
         self.0.hash
     }
 
-    /// Returns the oldest version whose nodes all decode the bundle.
-    pub fn get_min_version(&self) -> ProtocolVersion {
-        match self.0.packed_payload {
-            Some(_) if !self.is_conforming() => ProtocolVersion::V3,
-            Some(_) => ProtocolVersion::V2,
-            None => ProtocolVersion::V1,
-        }
+    /// Returns whether the bundle has the packed format, which version 1 lacks.
+    pub fn is_packed(&self) -> bool {
+        self.0.packed_payload.is_some()
+    }
+
+    /// Returns whether nodes relay and vote for a bundle of this format under `rules`.
+    pub fn has_permitted_format(&self, rules: Rules) -> bool {
+        (rules.has_packed_bundles || !self.is_packed()) && self.is_conforming()
     }
 
     /// Returns whether all Zstandard decoders agree on the payload. Any other bundle is valid only in
@@ -338,12 +339,12 @@ pub fn verify_bundles(
         let bundle = bundle?.clone();
         // Collected first, so that an early error cannot leave results for the next bundle.
         let own_results: Vec<_> = results.by_ref().take(bundle.transactions().len()).collect();
-        // The format of version 1 keeps its verdicts, because nodes of that version relay it.
-        let check_version = |transaction: Arc<VerifiedTransaction>| match bundle.get_min_version() {
-            ProtocolVersion::V1 => transaction
+        // A plain bundle has the stateless rules of version 1, whatever the version of its EB.
+        let check_version = |transaction: Arc<VerifiedTransaction>| match bundle.is_packed() {
+            false => transaction
                 .check_version(ProtocolVersion::V1)
                 .map(|()| transaction),
-            _ => Ok(transaction),
+            true => Ok(transaction),
         };
         let transactions = own_results
             .into_iter()

@@ -21,7 +21,7 @@ use std::cmp;
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::Hash32;
-use surge_ledger::{Coin, ProtocolVersion};
+use surge_ledger::Coin;
 
 use crate::{
     AppliedBlock, BlockHash, Certificate, CertificateError, Committee, Height, Round, VoteSubject,
@@ -68,7 +68,7 @@ impl Checkpoint {
     /// The checkpoint of `block` in `round`.
     pub fn from_block(block: &AppliedBlock, round: Round) -> Self {
         let context = block.praos.context();
-        let has_state_hash = context.parameters.protocol_version >= ProtocolVersion::V2;
+        let has_state_hash = context.parameters.rules().has_nominations;
         Self {
             round,
             block: block.hash,

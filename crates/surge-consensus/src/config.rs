@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surge_crypto::Hash32;
-use surge_ledger::{BatchContext, Epoch, Lane, ProtocolVersion, Slot, SlotSchedule, TransactionId};
+use surge_ledger::{BatchContext, Epoch, Lane, Slot, SlotSchedule, TransactionId};
 
 use crate::{
     ChainRule, ConsensusParameters, EbProposal, Height, LaneTiming, Parameters, Round, Timestamp,
@@ -97,14 +97,13 @@ impl ChainConfig {
 
     /// Returns whether a block under `parameters` is adopted before it is executed.
     pub fn is_execution_deferred(&self, parameters: &Parameters) -> bool {
-        self.chain_rule == ChainRule::Pipelined
-            && parameters.protocol_version >= ProtocolVersion::V2
+        self.chain_rule == ChainRule::Pipelined && parameters.rules().has_deferred_execution
     }
 
     /// Returns the least TTL of a transaction in an endorser block that is announced at `slot`.
     /// The margin keeps a producer from announcing one that expires under its descendants.
     pub fn get_min_eb_ttl(&self, parameters: &Parameters, slot: Slot) -> Slot {
-        if parameters.protocol_version == ProtocolVersion::V1 {
+        if !parameters.rules().has_eb_validity_bounds {
             return slot.saturating_add(1);
         }
         let margin_slots = TTL_MARGIN_BLOCK_COUNT
@@ -120,7 +119,7 @@ impl ChainConfig {
     /// `parameters`. A chain whose Δ exceeds L_hdr keeps CIP-164's wait, which is then as short.
     pub fn is_wait_from_receipt(&self, parameters: &Parameters) -> bool {
         self.chain_rule == ChainRule::Pipelined
-            && parameters.protocol_version >= ProtocolVersion::V3
+            && parameters.rules().has_wait_from_receipt
             && self.get_delta_ms() <= self.lane.header_diffusion_ms
     }
 
@@ -148,7 +147,7 @@ impl ChainConfig {
 
     /// Returns the most commits in a block under `parameters`. It bounds the time to adopt it.
     pub fn get_max_commit_count(&self, parameters: &Parameters) -> u64 {
-        if parameters.protocol_version == ProtocolVersion::V1 {
+        if !parameters.rules().has_deferred_execution {
             return u64::MAX;
         }
         let interval_slots = self.count_slots(self.lane.follow_up_interval_ms);

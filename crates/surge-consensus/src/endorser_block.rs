@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use surge_crypto::Hash32;
 use surge_ledger::{
-    Epoch, Lane, LedgerDiff, LedgerState, ProtocolVersion, Slot, TransactionError, TransactionId,
+    Epoch, Lane, LedgerDiff, LedgerState, Slot, TransactionError, TransactionId,
     VerifiedTransaction, Work, WriteSetError, WriteSetSegment, hash_write_set,
 };
 
@@ -153,7 +153,7 @@ impl EbData {
             .iter_transactions()
             .filter_map(|transaction| transaction.ttl());
         ttls.min()
-            .filter(|_| parameters.protocol_version >= ProtocolVersion::V2)
+            .filter(|_| parameters.rules().has_eb_validity_bounds)
     }
 
     pub(crate) fn compute_totals(&self, is_counted: impl Fn(&BundleHash) -> bool) -> BundleTotals {
@@ -196,13 +196,13 @@ impl EbData {
                 && entry.selection.len() == verified.transactions.len();
             ensure!(is_consistent, EbError::EntryMismatch(index));
             ensure!(entry.selection.count_ones() > 0, EbError::EmptyEntry(index));
-            let version = context.parameters.protocol_version;
+            let rules = context.parameters.rules();
             ensure!(
-                bundle.is_conforming() || version == ProtocolVersion::V2,
+                bundle.is_conforming() || rules.permits_nonconforming_bundles,
                 EbError::NonconformingBundle(entry.bundle)
             );
             ensure!(
-                version >= ProtocolVersion::V2 || bundle.get_min_version() == ProtocolVersion::V1,
+                rules.has_packed_bundles || !bundle.is_packed(),
                 EbError::PackedBundle(entry.bundle)
             );
             ensure!(

@@ -132,7 +132,7 @@ impl Genesis {
             config.initial_parameters.clone(),
         );
         ensure!(validators.stake.total_stake() > 0, GenesisError::NoStake);
-        if self.parameters.protocol_version >= ProtocolVersion::V4 {
+        if self.parameters.rules().has_liveness_checks {
             check_committee(&validators.committee)?;
         }
         let praos = PraosState::from_genesis(config, validators);
@@ -292,7 +292,7 @@ pub(crate) fn check_parameters(parameters: &Parameters) -> Result<(), GenesisErr
     check_field!(parameters.budget_allowance_bytes, at least 0);
     check_field!(parameters.budget_burst_bytes, at least min_eb_bytes);
     ensure!(
-        parameters.work.is_some() == (parameters.protocol_version >= ProtocolVersion::V2),
+        parameters.work.is_some() == parameters.rules().has_execution_parameters,
         GenesisError::WorkLimitsPresence
     );
     if let Some(work) = parameters.work {
@@ -306,7 +306,7 @@ pub(crate) fn check_parameters(parameters: &Parameters) -> Result<(), GenesisErr
 
 /// From protocol version 4, checks that each lane can carry the costliest valid transaction.
 pub(crate) fn check_transaction_work(parameters: &Parameters) -> Result<(), GenesisError> {
-    if parameters.protocol_version >= ProtocolVersion::V4
+    if parameters.rules().has_liveness_checks
         && let Some(execution) = &parameters.ledger.execution
     {
         let (work, minimum) = (parameters.get_work_limits(), execution.max_transaction_work);

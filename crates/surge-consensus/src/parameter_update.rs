@@ -34,7 +34,10 @@ impl Parameters {
     pub fn with_version(self, version: ProtocolVersion) -> Self {
         Self {
             protocol_version: version,
-            work: (version >= ProtocolVersion::V2).then(|| self.work.unwrap_or_default()),
+            work: version
+                .rules()
+                .has_execution_parameters
+                .then(|| self.work.unwrap_or_default()),
             ledger: self.ledger.with_version(version),
             ..self
         }
@@ -59,7 +62,8 @@ impl Parameters {
         let upgraded = self.clone().with_version(version);
         // Only software that implements `version` knows its parameters and their limits. Older
         // software has the result in its state for an epoch, so from version 4 on all ignore them.
-        let is_activation = version > self.protocol_version && version >= ProtocolVersion::V4;
+        let is_activation =
+            version > self.protocol_version && version.rules().has_exclusive_activation;
         if is_activation || !version.is_supported() {
             return Ok(upgraded);
         }

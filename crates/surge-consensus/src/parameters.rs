@@ -6,7 +6,7 @@ use std::str::FromStr;
 use minicbor::{CborLen, Decode, Encode};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
-use surge_ledger::{LedgerParameters, ProtocolVersion, Work};
+use surge_ledger::{LedgerParameters, ProtocolVersion, Rules, Work};
 
 /// Selects which endorser blocks a ranking block may commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -259,6 +259,10 @@ mod implicit_version {
 }
 
 impl Parameters {
+    pub fn rules(&self) -> Rules {
+        self.protocol_version.rules()
+    }
+
     /// Returns the work limits, which are unbounded under protocol version 1.
     pub fn get_work_limits(&self) -> WorkLimits {
         self.work.unwrap_or(WorkLimits {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use surge_crypto::{Hash32, Sealed, ed25519};
-use surge_ledger::{Coin, Epoch, PoolId, PoolStake, ProtocolVersion};
+use surge_ledger::{Coin, Epoch, PoolId, PoolStake};
 
 use crate::{Bundle, ChainConfig, Committee, Parameters};
 
@@ -120,13 +120,13 @@ impl EpochContext {
     /// Returns whether an endorser block of this epoch may reference a bundle of `origin`. Nodes
     /// relay only the bundles of pools, so others could reach the voters and nobody else.
     pub fn permits_origin(&self, origin: &ed25519::PublicKey) -> bool {
-        self.parameters.protocol_version == ProtocolVersion::V1
+        !self.parameters.rules().requires_pool_origins
             || self.stake.find_by_node_key(origin).is_some()
     }
 
     /// Returns whether voters accept the format of `bundle` in an endorser block of this epoch.
     pub fn permits_format(&self, bundle: &Bundle) -> bool {
-        bundle.get_min_version() <= self.parameters.protocol_version && bundle.is_conforming()
+        bundle.has_permitted_format(self.parameters.rules())
     }
 
     pub(crate) fn get_validators(&self) -> ValidatorSet {

@@ -30,12 +30,12 @@ fn packed_bundle_restores_its_transactions_and_omits_implied_hashes() {
         let payments = create_payments(&network, count);
         let plain = sign_bundle(&network, ProtocolVersion::V1, &payments);
         let packed = sign_bundle(&network, ProtocolVersion::V2, &payments);
-        assert_eq!(plain.get_min_version(), ProtocolVersion::V1);
+        assert!(!plain.is_packed());
         assert!(packed.size() + 28 * count as u32 <= plain.size());
         assert_eq!(packed.size() as usize, packed.to_bytes().len());
 
         let decoded = Bundle::from_bytes(packed.to_bytes()).unwrap();
-        assert_eq!(decoded.get_min_version(), ProtocolVersion::V2);
+        assert!(decoded.is_packed());
         assert_eq!(
             (decoded.hash(), decoded.transactions()),
             (packed.hash(), &payments[..])

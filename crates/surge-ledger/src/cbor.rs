@@ -113,7 +113,7 @@ fn get_unread_bytes<'b>(decoder: &Decoder<'b>) -> &'b [u8] {
 
 /// Checks that `bytes` are one Plutus data value.
 pub(crate) fn check_datum(bytes: &[u8], version: ProtocolVersion) -> Result<()> {
-    if version >= ProtocolVersion::V2 {
+    if version.rules().has_conway_format {
         return surge_plutus::Arena::default().decode_data(bytes).map(drop);
     }
     read_exact(bytes, |decoder| {

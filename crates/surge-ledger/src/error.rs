@@ -25,8 +25,8 @@ pub enum UnsupportedFeature {
 
 impl UnsupportedFeature {
     /// Refuses this feature under protocol version 1.
-    pub(crate) fn require_version_2(self, version: ProtocolVersion) -> Result<(), Self> {
-        if version < ProtocolVersion::V2 {
+    pub(crate) fn require_conway_format(self, version: ProtocolVersion) -> Result<(), Self> {
+        if !version.rules().has_conway_format {
             Err(self)
         } else {
             Ok(())

@@ -39,6 +39,7 @@ mod state;
 mod transaction;
 mod types;
 mod value;
+mod version_rules;
 mod work;
 mod write_set;
 
@@ -72,6 +73,7 @@ pub use transaction::{
 };
 pub use types::{Coin, Epoch, OutputReference, PoolId, Slot, SlotSchedule, TransactionId};
 pub use value::{AssetId, Value};
+pub use version_rules::Rules;
 pub use work::{STEPS_PER_WORK_UNIT, Work};
 pub use write_set::{
     MAX_SEGMENT_TRANSACTION_BYTES, WriteSetError, WriteSetForm, WriteSetSegment, encode_write_set,

@@ -90,7 +90,7 @@ impl LedgerParameters {
     /// Adds the defaults of the parameters that `version` introduces, or removes those it lacks.
     pub fn with_version(self, version: ProtocolVersion) -> Self {
         let (execution, max_reference_script_bytes) =
-            match (version >= ProtocolVersion::V2, &self.execution) {
+            match (version.rules().has_execution_parameters, &self.execution) {
                 (true, None) => (
                     Some(ExecutionParameters::default()),
                     MAX_REFERENCE_SCRIPT_BYTES,
@@ -111,7 +111,7 @@ impl LedgerParameters {
 
     /// Checks that every parameter is in the range in which the chain stays usable.
     pub fn validate(&self, version: ProtocolVersion) -> Result<(), StateError> {
-        if self.execution.is_some() != (version >= ProtocolVersion::V2) {
+        if self.execution.is_some() != version.rules().has_execution_parameters {
             return Err(StateError::ExecutionParametersMismatch(version));
         }
         let max_size = (MAX_TRANSACTION_BYTES - 1) as u64;

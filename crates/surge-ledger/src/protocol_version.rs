@@ -1,9 +1,11 @@
-//! Versions of the rules that decide validity, and of the messages that go with them.
+//! Versions of the rules that decide validity.
 
 use std::fmt;
 
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
+
+use crate::Rules;
 
 /// A version of the validity rules. Each epoch has one, and its blocks keep those rules forever.
 ///
@@ -34,8 +36,13 @@ impl ProtocolVersion {
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
+    pub const V5: Self = Self(5);
     /// The newest version that this software implements. A new genesis starts at it.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
+
+    pub fn rules(self) -> Rules {
+        Rules::for_version(self)
+    }
 
     /// Iterates over the versions that this software implements, oldest first.
     pub fn iter_supported() -> impl DoubleEndedIterator<Item = Self> {
@@ -43,7 +50,7 @@ impl ProtocolVersion {
     }
 
     /// Returns the result of the newest version under which the decoder `attempt` succeeds, or else
-    /// the error under the newest version. Versions 2 to 4 have the same decoding rules.
+    /// the error under the newest version. Only version 1 has other decoding rules.
     pub(crate) fn try_each<T, E>(attempt: impl Fn(Self) -> Result<T, E>) -> Result<T, E> {
         attempt(Self::LATEST).or_else(|error| attempt(Self::V1).or(Err(error)))
     }

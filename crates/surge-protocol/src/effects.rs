@@ -12,11 +12,10 @@ use std::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::Timestamp;
-use surge_ledger::ProtocolVersion;
 
 use crate::{
     Job, JobId, JobScheduler, Message, Notification, Output, PeerId, Priority, Problem,
-    ProtocolLimits, Readiness, Record, VersionedMessage, WriteTicket,
+    ProtocolLimits, Readiness, Record, VersionedMessage, WireVersion, WriteTicket,
 };
 
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
@@ -40,7 +39,7 @@ pub struct Effects {
     pub(crate) sent_control_bytes: u64,
     /// The timeout from which all components derive their retries. It grows under congestion.
     pub request_timeout: Duration,
-    pub(crate) peer_versions: BTreeMap<PeerId, ProtocolVersion>,
+    pub(crate) peer_versions: BTreeMap<PeerId, WireVersion>,
     last_ticket: WriteTicket,
     /// When each write after `written_ticket` was emitted.
     write_times: VecDeque<Timestamp>,
@@ -89,12 +88,12 @@ impl Effects {
         }
     }
 
-    /// Returns the newest version that both this node and `peer` implement.
-    pub fn get_peer_version(&self, peer: PeerId) -> ProtocolVersion {
+    /// Returns the newest wire version that both this node and `peer` speak.
+    pub fn get_peer_version(&self, peer: PeerId) -> WireVersion {
         *self
             .peer_versions
             .get(&peer)
-            .unwrap_or(&ProtocolVersion::LATEST)
+            .unwrap_or(&WireVersion::LATEST)
     }
 
     pub fn spawn(&mut self, job: Job) -> JobId {

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use surge_consensus::{Height, PoolKeys, Timestamp};
 use surge_crypto::ed25519;
-use surge_ledger::{ProtocolVersion, Slot, TransactionError, VerifiedTransaction};
+use surge_ledger::{Slot, TransactionError, VerifiedTransaction};
 
 use crate::{
     Job, JobResult, Message, Metric, Notification, Priority, Problem, Record, WriteTicket,
@@ -53,8 +53,8 @@ pub struct PeerInfo {
     pub is_outbound: bool,
     /// Round-trip time measured in the handshake.
     pub round_trip_time: Duration,
-    /// The newest version that both nodes implement. It may be newer than the chain's.
-    pub protocol_version: ProtocolVersion,
+    /// The newest version that both nodes speak.
+    pub wire_version: crate::WireVersion,
 }
 
 /// Pairs an [`Event::Submit`] with its [`Output::SubmitResult`].

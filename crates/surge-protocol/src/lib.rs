@@ -42,6 +42,7 @@ mod requests;
 mod store;
 mod token_bucket;
 mod view;
+mod wire_version;
 
 pub use config::{DEFAULT_SNAPSHOT_THRESHOLD, NodeSettings};
 pub use effects::Effects;
@@ -52,7 +53,7 @@ pub use event::{
 pub use input_queue::InputQueue;
 pub use jobs::{Job, JobContext, JobId, JobPriority, JobResult, JobScheduler, WorkerPool, cost};
 pub use limits::ProtocolLimits;
-pub use message::{MAX_MESSAGE_BYTES, Message, Priority, VersionedMessage, get_wire_version};
+pub use message::{MAX_MESSAGE_BYTES, Message, Priority};
 pub use metric::Metric;
 pub use node::Node;
 pub use notification::Notification;
@@ -64,3 +65,4 @@ pub use store::{
 };
 pub use sync::readiness::Readiness;
 pub use view::{BranchView, ChainPoint, ChainView};
+pub use wire_version::{VersionedMessage, WireVersion};

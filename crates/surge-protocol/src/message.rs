@@ -1,15 +1,11 @@
 //! The envelope of all peer messages. Each component defines its own messages.
 
 use minicbor::{CborLen, Decode, Encode};
-use surge_ledger::ProtocolVersion;
 
-use crate::{chain, clock, diffusion, endorsement, finality, mempool, peers, sync, votes};
-
-/// Returns the version of the wire format that carries the messages of `version`. Peers agree on
-/// it, and on the genesis hash, in the handshake. Each wire version extends the previous one.
-pub const fn get_wire_version(version: ProtocolVersion) -> u16 {
-    version.0 + 1
-}
+use crate::{
+    VersionedMessage, WireVersion, chain, clock, diffusion, endorsement, finality, mempool, peers,
+    sync, votes,
+};
 
 /// Upper bound on the encoding of one [`Message`].
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -82,16 +78,8 @@ pub enum Message {
     Sync(#[n(0)] sync::SyncMessage),
 }
 
-/// The messages of one component.
-pub trait VersionedMessage {
-    /// Returns the oldest version whose nodes can decode this message. It is not sent to others.
-    fn get_min_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V1
-    }
-}
-
 impl VersionedMessage for Message {
-    fn get_min_version(&self) -> ProtocolVersion {
+    fn get_min_version(&self) -> WireVersion {
         match self {
             Self::Peers(message) => message.get_min_version(),
             Self::Clock(message) => message.get_min_version(),

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use surge_ledger::{
-    Epoch, Lane, LedgerDiff, LedgerState, ProtocolVersion, Slot, verify_transactions,
-};
+use surge_ledger::{Epoch, Lane, LedgerDiff, LedgerState, Slot, verify_transactions};
 
 use crate::endorser_block::apply_endorser_block;
 use crate::parameter_update::enact_proposal;
@@ -108,7 +106,7 @@ pub fn execute_block(
     let (body, void_body) = match result {
         Ok(()) => (body, None),
         Err(error) if is_deferred && error.get_mismatched_segment().is_none() => {
-            if block.context.parameters.protocol_version < ProtocolVersion::V4 {
+            if !block.context.parameters.rules().has_void_body_commits {
                 effects = empty;
             }
             let applied_commit_count = effects.endorser_blocks.len();
@@ -182,8 +180,7 @@ fn execute_header(
         let parameters = changed.map_or_else(|| context.parameters.clone(), Arc::new);
         let mut pools = ledger.get_pool_stakes();
         // Only a block shifts the snapshots, so one that elects no leader would end the chain.
-        if context.parameters.protocol_version >= ProtocolVersion::V4
-            && pools.iter().all(|pool| pool.stake == 0)
+        if context.parameters.rules().retains_last_pools && pools.iter().all(|pool| pool.stake == 0)
         {
             pools = context.stake.pools().to_vec();
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use surge_ledger::{Coin, ProtocolVersion, Slot};
+use surge_ledger::{Coin, Slot};
 
 use crate::{
     Anchor, Announcement, AnnouncementId, AppliedBlock, BlockError, ChainConfig, ChainRule,
@@ -188,7 +188,7 @@ impl<'a> CommitSequence<'a> {
         }
         let proposal = &announcement.proposal;
         let mut committed = CommittedEb::new(self.config, &anchor.header, announcement);
-        if self.parameters.protocol_version == ProtocolVersion::V1 {
+        if !self.parameters.rules().has_ordered_commits {
             committed.position = None;
         }
         if let Predecessor::Known(previous) = self.predecessor {

@@ -3,7 +3,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::{Hash32, vrf};
-use surge_ledger::{Coin, PoolId, PoolStake, ProtocolVersion, Slot};
+use surge_ledger::{Coin, PoolId, PoolStake, Slot};
 
 use crate::{ChainConfig, EpochContext, HeaderError};
 
@@ -51,7 +51,7 @@ impl LeaderProof {
             self.vrf_key.hash() == pool.vrf_key_hash,
             HeaderError::UnregisteredVrfKey(pool.id)
         );
-        let verify_proof = match context.parameters.protocol_version >= ProtocolVersion::V3 {
+        let verify_proof = match context.parameters.rules().has_strict_vrf_proofs {
             true => vrf::PublicKey::verify,
             false => vrf::PublicKey::verify_unreduced,
         };

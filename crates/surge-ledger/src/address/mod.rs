@@ -231,12 +231,12 @@ pub(crate) fn check_payment_address(
 ) -> Result<(), AddressError> {
     let is_valid = match bytes.first().map(|header| header >> 4) {
         Some(0..=3) => bytes.len() == SHORT_ADDRESS_BYTES + HASH_BYTES,
-        Some(4 | 5) if version >= ProtocolVersion::V2 => parse_pointer(bytes).is_some(),
+        Some(4 | 5) if version.rules().has_conway_format => parse_pointer(bytes).is_some(),
         Some(4 | 5) => bytes
             .get(SHORT_ADDRESS_BYTES..)
             .is_some_and(|pointer| pallas_addresses::Pointer::parse_strict(pointer).is_ok()),
         Some(6 | 7) => bytes.len() == SHORT_ADDRESS_BYTES,
-        Some(BYRON_TYPE) if version < ProtocolVersion::V2 => return Err(AddressError::Byron),
+        Some(BYRON_TYPE) if !version.rules().has_conway_format => return Err(AddressError::Byron),
         Some(BYRON_TYPE) => match ByronAddress::parse(bytes) {
             Some(address) => return address.check_attribute_size(),
             None => false,

@@ -53,7 +53,7 @@ impl PlutusFields {
         if is_valid && !has_witnesses && !body.contains_any(&body::COLLATERAL_FIELDS) {
             return Ok(None);
         }
-        UnsupportedFeature::Plutus.require_version_2(version)?;
+        UnsupportedFeature::Plutus.require_conway_format(version)?;
         let share_bytes = |part| transaction.slice_ref(part);
         let redeemers = witnesses
             .redeemer_field

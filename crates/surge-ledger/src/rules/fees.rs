@@ -83,7 +83,7 @@ pub fn check_size_and_fee(
 ) -> Result<(), TransactionError> {
     let transaction = resolved.transaction;
     // Cardano counts one byte for the array header, however it is encoded.
-    let size = match version >= ProtocolVersion::V2 {
+    let size = match version.rules().has_canonical_sizes {
         true => usize::from(transaction.content_bytes) + 2,
         false => transaction.size(),
     };

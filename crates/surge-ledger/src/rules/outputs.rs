@@ -26,7 +26,7 @@ pub fn check_outputs(
 ) -> Result<(), TransactionError> {
     for (index, output) in outputs.iter().enumerate() {
         let (mut actual, maximum) = (output.value_size(), parameters.max_value_bytes);
-        if actual > maximum && version >= ProtocolVersion::V2 {
+        if actual > maximum && version.rules().has_canonical_sizes {
             actual = compute_min_value_size(output);
         }
         if actual > maximum {

@@ -82,7 +82,7 @@ impl<'a> Script<'a> {
         let Some(language) = self.language else {
             return Ok(NativeScript::decode(self.bytes, version).map(drop)?);
         };
-        UnsupportedFeature::Plutus.require_version_2(version)?;
+        UnsupportedFeature::Plutus.require_conway_format(version)?;
         Program::decode(&Arena::default(), language, self.bytes)
             .map(drop)
             .map_err(|cause| TransactionError::MalformedScript {

@@ -47,7 +47,7 @@ impl NativeScript {
 
     pub(crate) fn decode(bytes: &[u8], version: ProtocolVersion) -> Result<Self, DecodeError> {
         cbor::check_container(bytes)?;
-        let expression = if version >= ProtocolVersion::V2 {
+        let expression = if version.rules().has_conway_format {
             cbor::read_exact(bytes, read_expression)?
         } else {
             cbor::Fields::<3>::from_array("native script", bytes)?;

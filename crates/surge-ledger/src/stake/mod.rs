@@ -126,7 +126,7 @@ impl StakeState {
         for action in actions {
             let before = self.get_locked_coin();
             match action.get_acting_pool() {
-                Some(pool_id) if environment.protocol_version >= ProtocolVersion::V4 => {
+                Some(pool_id) if environment.protocol_version.rules().has_strict_pool_keys => {
                     // The keys from a genesis or an earlier version are not recorded yet.
                     self.record_pool_keys(pool_id)?;
                     self.apply_action(action, environment)?;

@@ -88,7 +88,7 @@ impl PoolKeyRegistration {
         pool_id: PoolId,
         version: ProtocolVersion,
     ) -> Result<(), StakeError> {
-        if version >= ProtocolVersion::V4
+        if version.rules().has_strict_pool_keys
             && self.node_key.check_points(&self.node_key_proof).is_err()
         {
             return Err(StakeError::InvalidPossessionProof {

@@ -112,7 +112,7 @@ pub fn read_required_signers(
     version: ProtocolVersion,
 ) -> cbor::Result<Vec<Hash28>> {
     let mut signers = body.read_optional_set(REQUIRED_SIGNERS, codec::decode)?;
-    if version >= ProtocolVersion::V2 {
+    if version.rules().has_conway_format {
         cbor::sort_set("required signers", &mut signers)?;
     }
     Ok(signers)

@@ -39,7 +39,7 @@ pub fn check_auxiliary_data(
         return Ok(actions);
     };
     for (label, bytes) in cbor::read_map::<u64>("metadata", metadata)? {
-        let actual = match version >= ProtocolVersion::V2 {
+        let actual = match version.rules().has_conway_format {
             true => cbor::read_exact(bytes, read_max_string_size)?,
             false => get_max_string_size(&codec::decode(bytes)?),
         };

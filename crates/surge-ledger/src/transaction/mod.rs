@@ -185,7 +185,7 @@ impl VerifiedTransaction {
     /// stake action that it may contain is a withdrawal of zero, from version 3.
     pub fn is_endorsable(&self, version: crate::ProtocolVersion) -> bool {
         self.extras().stake_actions.iter().all(|action| {
-            version >= crate::ProtocolVersion::V3
+            version.rules().permits_eb_zero_withdrawals
                 && matches!(action, StakeAction::Withdraw { amount: 0, .. })
         })
     }

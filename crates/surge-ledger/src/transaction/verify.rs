@@ -42,7 +42,7 @@ impl VerifiedTransaction {
     /// Checks the stateless rules of `version`. Verification requires only those of some version,
     /// because a transaction may be in flight while the chain changes its version.
     pub fn check_version(&self, version: ProtocolVersion) -> Result<(), TransactionError> {
-        let error = match version >= ProtocolVersion::V2 {
+        let error = match version.rules().has_conway_format {
             true => &self.extras().v2_error,
             // Version 1 accepts every signature that version 2 does.
             false => self
@@ -75,7 +75,7 @@ impl Candidate {
 
     fn decode_version(bytes: &Bytes, version: ProtocolVersion) -> Result<Self, TransactionError> {
         let (transaction, signatures) = decode_transaction(bytes, version)?;
-        if version >= ProtocolVersion::V2 {
+        if version.rules().has_conway_format {
             for (key, signature) in &signatures {
                 key.check_points(signature)
                     .map_err(|_| TransactionError::InvalidSignature(key.hash()))?;

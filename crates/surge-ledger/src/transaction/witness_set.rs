@@ -45,7 +45,7 @@ impl<'b> WitnessSet<'b> {
         for (signature, root) in
             fields.read_optional_set(BOOTSTRAP_WITNESSES, decode_bootstrap_witness)?
         {
-            UnsupportedFeature::BootstrapWitness.require_version_2(version)?;
+            UnsupportedFeature::BootstrapWitness.require_conway_format(version)?;
             signatures.push(signature);
             signers.push(root);
         }

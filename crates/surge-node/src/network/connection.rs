@@ -202,7 +202,7 @@ impl Connection {
     fn open_streams(&mut self, now: Instant, events: &mut VecDeque<NetworkEvent>) -> Option<()> {
         self.send_queue = SendQueue::open(&mut self.quic, now)?;
         let info = PeerInfo {
-            protocol_version: tls::get_protocol_version(&self.quic)?,
+            wire_version: tls::get_wire_version(&self.quic)?,
             identity: tls::get_peer_identity(&self.quic)?,
             address: self.quic.remote_address(),
             is_outbound: self.quic.side().is_client(),

@@ -19,8 +19,7 @@ use rustls::{
     version::TLS13,
 };
 use surge_crypto::{Hash32, ed25519};
-use surge_ledger::ProtocolVersion;
-use surge_protocol::get_wire_version;
+use surge_protocol::WireVersion;
 
 /// The DER encoding of an Ed25519 SubjectPublicKeyInfo, up to the key (RFC 8410).
 const SPKI_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -37,7 +36,7 @@ pub fn build_configs(
         reason = "peer traffic is public, so it needs no post-quantum secrecy"
     )]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let protocols = ProtocolVersion::iter_supported()
+    let protocols = WireVersion::iter_supported()
         .rev()
         .map(|version| format!("{}{genesis_hash}", format_alpn_prefix(version)).into_bytes())
         .collect::<Vec<_>>();
@@ -71,15 +70,15 @@ pub fn get_peer_identity(connection: &quinn_proto::Connection) -> Option<ed25519
 }
 
 /// Returns the version that a completed handshake negotiated.
-pub fn get_protocol_version(connection: &quinn_proto::Connection) -> Option<ProtocolVersion> {
+pub fn get_wire_version(connection: &quinn_proto::Connection) -> Option<WireVersion> {
     let data = connection.crypto_session().handshake_data()?;
     let protocol = data.downcast::<HandshakeData>().ok()?.protocol?;
-    ProtocolVersion::iter_supported()
+    WireVersion::iter_supported()
         .find(|version| protocol.starts_with(format_alpn_prefix(*version).as_bytes()))
 }
 
-fn format_alpn_prefix(version: ProtocolVersion) -> String {
-    format!("surge/{}/", get_wire_version(version))
+fn format_alpn_prefix(version: WireVersion) -> String {
+    format!("surge/{version}/")
 }
 
 fn parse_key(spki: &[u8]) -> Result<ed25519::PublicKey, Error> {

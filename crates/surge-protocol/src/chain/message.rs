@@ -2,7 +2,6 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{BlockHash, Header, Height};
-use surge_ledger::ProtocolVersion;
 
 use crate::ChainPoint;
 
@@ -34,7 +33,7 @@ pub enum ChainMessage {
     /// Answers [`ChainMessage::GetHeaders`] with consecutive headers, oldest first.
     #[n(4)]
     Headers(#[n(0)] Vec<Header>),
-    /// The sender is ready. Only software of protocol version 1 relies on that claim.
+    /// Only peers of wire version 5 send it. It is ignored.
     #[n(5)]
     Live,
     /// The genesis is recent by the sender's clock, but some node has claimed a later time.
@@ -42,11 +41,4 @@ pub enum ChainMessage {
     GenesisRefuted,
 }
 
-impl crate::VersionedMessage for ChainMessage {
-    fn get_min_version(&self) -> ProtocolVersion {
-        match self {
-            Self::GenesisRefuted => ProtocolVersion::V4,
-            _ => ProtocolVersion::V1,
-        }
-    }
-}
+impl crate::VersionedMessage for ChainMessage {}

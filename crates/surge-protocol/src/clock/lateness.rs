@@ -8,8 +8,8 @@ use std::time::Duration;
 use surge_consensus::Timestamp;
 use surge_ledger::Coin;
 
-use super::{Clock, ClockMessage, MAX_OFFSET_US, has_majority, subtract_times};
-use crate::{Effects, PeerId, VersionedMessage, peers::PeerWeight};
+use super::{Clock, MAX_OFFSET_US, has_majority, subtract_times};
+use crate::{PeerId, peers::PeerWeight};
 
 /// A lower bound on the offset of the voters' clocks: they sign for no round before it begins.
 #[derive(Debug, Default)]
@@ -26,17 +26,16 @@ impl Clock {
     /// every quorum, so no block is confirmed on another clock.
     pub fn update_lateness(
         &mut self,
-        effects: &Effects,
         justified_time: Timestamp,
         has_stake_majority: bool,
         get_weight: impl Fn(PeerId) -> PeerWeight,
     ) {
         self.record_justified_time(justified_time);
-        if has_stake_majority || self.is_certified_offset_refuted(effects, &get_weight) {
+        if has_stake_majority || self.is_certified_offset_refuted(&get_weight) {
             self.certified.offset_us = None;
         }
         self.unanimous_offset_us = self
-            .find_unanimous_offset_us(effects, get_weight)
+            .find_unanimous_offset_us(get_weight)
             .filter(|_| !has_stake_majority);
     }
 
@@ -47,19 +46,13 @@ impl Clock {
 
     /// Returns the least offset that the dialed peers and those with stake report, if it contradicts the
     /// accepted one. Other peers do not count, because anyone can fill the inbound slots.
-    fn find_unanimous_offset_us(
-        &self,
-        effects: &Effects,
-        get_weight: impl Fn(PeerId) -> PeerWeight,
-    ) -> Option<i128> {
+    fn find_unanimous_offset_us(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> Option<i128> {
         let peers = self.peers.iter().filter(|&(&peer, _)| {
             let weight = get_weight(peer);
             weight.is_dialed || weight.stake > 0
         });
-        let offsets_us = peers.filter_map(|(&peer, clock)| match can_report_clock(effects, peer) {
-            true => Some(*clock.offset_range_us.as_ref()?.start()),
-            false => Some(self.accepted_offset_us),
-        });
+        let offsets_us =
+            peers.filter_map(|(_, clock)| Some(*clock.offset_range_us.as_ref()?.start()));
         (offsets_us.min()).filter(|&offset_us| offset_us > self.accepted_offset_us + MAX_OFFSET_US)
     }
 
@@ -85,12 +78,8 @@ impl Clock {
 
     /// Returns whether most peers have since reported about the accepted time, as they do once the
     /// voters' clocks have stepped back. They count by stake. If none has any, the dialed ones count,
-    /// or else all. A peer that cannot report its clock refutes, so that no correction lasts for good.
-    fn is_certified_offset_refuted(
-        &self,
-        effects: &Effects,
-        get_weight: impl Fn(PeerId) -> PeerWeight,
-    ) -> bool {
+    /// or else all.
+    fn is_certified_offset_refuted(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> bool {
         let Some(offset_us) = self.find_certified_offset_us() else {
             return false;
         };
@@ -100,8 +89,7 @@ impl Clock {
         let has_stake = iter_weights().any(|weight| weight.stake > 0);
         let has_dialed_peer = iter_weights().any(|weight| weight.is_dialed);
         has_majority(self.peers.iter().map(|(&peer, clock)| {
-            let is_refuting = !can_report_clock(effects, peer)
-                || clock.is_refuting(self.certified.measurement_time, max_offset_us);
+            let is_refuting = clock.is_refuting(self.certified.measurement_time, max_offset_us);
             let weight = get_weight(peer);
             let vote_weight = match has_stake {
                 true => weight.stake,
@@ -110,8 +98,4 @@ impl Clock {
             (is_refuting, vote_weight)
         }))
     }
-}
-
-fn can_report_clock(effects: &Effects, peer: PeerId) -> bool {
-    effects.get_peer_version(peer) >= ClockMessage::Query.get_min_version()
 }

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::Timestamp;
-use surge_ledger::{Coin, ProtocolVersion};
+use surge_ledger::Coin;
 
 use self::lateness::CertifiedOffset;
 use crate::{
@@ -47,14 +47,7 @@ pub enum ClockMessage {
     SuspectReport(#[n(0)] Timestamp),
 }
 
-impl VersionedMessage for ClockMessage {
-    fn get_min_version(&self) -> ProtocolVersion {
-        match self {
-            Self::Query | Self::Report(_) => ProtocolVersion::V2,
-            Self::SuspectReport(_) => ProtocolVersion::V4,
-        }
-    }
-}
+impl VersionedMessage for ClockMessage {}
 
 #[derive(Debug)]
 struct PeerClock {
@@ -82,7 +75,7 @@ impl PeerClock {
     ) {
         if self.is_report_due && self.report_allowance.try_take(monotonic_time, 1) {
             self.is_report_due = false;
-            let report = match is_suspect && can_report_suspicion(effects, peer) {
+            let report = match is_suspect {
                 true => ClockMessage::SuspectReport(reported_time),
                 false => ClockMessage::Report(reported_time),
             };
@@ -104,10 +97,6 @@ impl PeerClock {
 struct Comparison {
     agreeing_stake: Coin,
     disagreeing_stake: Coin,
-    /// The stake of the peers whose protocol version has no [`ClockMessage`].
-    unknown_stake: Coin,
-    /// Whether a peer that was drawn by stake agrees, or cannot report.
-    has_sampled_support: bool,
     /// Whether a peer that was drawn by stake agrees.
     has_sampled_agreement: bool,
 }
@@ -280,14 +269,11 @@ impl Clock {
         if std::mem::take(&mut self.have_reports_changed) {
             self.leading_offset_us = self.find_leading_offset_us(get_weight);
         }
-        self.unrefuted_step = self.measure_unrefuted_step(effects, get_weight);
-        let comparison = self.compare_clocks(effects, get_weight);
+        self.unrefuted_step = self.measure_unrefuted_step(get_weight);
+        let comparison = self.compare_clocks(get_weight);
         // Stake alone does not suffice, because a large pool can connect to every node.
-        self.is_outvoted = !comparison.has_sampled_support
-            && comparison
-                .disagreeing_stake
-                .saturating_sub(comparison.unknown_stake)
-                > comparison.agreeing_stake.saturating_add(own_stake);
+        self.is_outvoted = !comparison.has_sampled_agreement
+            && comparison.disagreeing_stake > comparison.agreeing_stake.saturating_add(own_stake);
         // A signature for a distant future stops the pool until then, so a tie suffices to prevent
         // one. Reports alone cannot cause that, because any recent block refutes them.
         self.is_outvoted |= stalled_chain.is_some_and(|chain| {
@@ -301,7 +287,7 @@ impl Clock {
                         is_behind_relays
                             || (weight.is_sampled
                                 || comparison.disagreeing_stake > chain.total_stake / 4)
-                                && !comparison.has_sampled_support
+                                && !comparison.has_sampled_agreement
                     })
         });
         let Some(stepped_at) = self.stepped_at else {
@@ -311,10 +297,7 @@ impl Clock {
         let step_us = (self.wall_offset_us - self.accepted_offset_us).abs();
         let has_lasted = stepped_at + UNCONFIRMED_STEP_DELAY <= now
             && (comparison.disagreeing_stake == 0 || subtract_times(now, stepped_at) >= step_us);
-        let is_confirmed = comparison
-            .agreeing_stake
-            .saturating_sub(comparison.unknown_stake)
-            > comparison.disagreeing_stake
+        let is_confirmed = comparison.agreeing_stake > comparison.disagreeing_stake
             && (comparison.has_sampled_agreement || comparison.agreeing_stake >= own_stake / 10);
         let is_return = self
             .original_offset_us
@@ -404,19 +387,14 @@ impl Clock {
 
     /// Returns the size of an unaccepted forward step, which may be a pause that monotonic time omits.
     /// It is zero if most of the peers' stake has reported the accepted time or an earlier one since
-    /// the step. A peer that shared the pause has that time too, so it must be able to report that.
-    fn measure_unrefuted_step(
-        &self,
-        effects: &Effects,
-        get_weight: impl Fn(PeerId) -> PeerWeight,
-    ) -> Duration {
+    /// the step. A peer that shared the pause has that time too, but reports it as suspect.
+    fn measure_unrefuted_step(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> Duration {
         let Ok(step_us @ 1..) = u64::try_from(self.wall_offset_us - self.accepted_offset_us) else {
             return Duration::ZERO;
         };
         let max_offset_us = self.accepted_offset_us + MAX_OFFSET_US;
         let votes = self.peers.iter().map(|(&peer, clock)| {
-            let is_refuting = can_report_suspicion(effects, peer)
-                && clock.is_refuting(self.forward_step_time, max_offset_us);
+            let is_refuting = clock.is_refuting(self.forward_step_time, max_offset_us);
             (is_refuting, get_weight(peer).stake)
         });
         match has_majority(votes) {
@@ -459,25 +437,16 @@ impl Clock {
         self.stepped_at = None;
     }
 
-    fn compare_clocks(
-        &self,
-        effects: &Effects,
-        get_weight: impl Fn(PeerId) -> PeerWeight,
-    ) -> Comparison {
+    fn compare_clocks(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> Comparison {
         let mut comparison = Comparison::default();
         for (&peer, clock) in &self.peers {
             let weight = get_weight(peer);
-            if effects.get_peer_version(peer) < ClockMessage::Query.get_min_version() {
-                comparison.unknown_stake = comparison.unknown_stake.saturating_add(weight.stake);
-                comparison.has_sampled_support |= weight.is_sampled;
-            }
             let Some(range) = &clock.offset_range_us else {
                 continue;
             };
             let is_agreeing = (range.start() - MAX_OFFSET_US..=range.end() + MAX_OFFSET_US)
                 .contains(&self.wall_offset_us);
             comparison.has_sampled_agreement |= is_agreeing && weight.is_sampled;
-            comparison.has_sampled_support |= comparison.has_sampled_agreement;
             let stake = if is_agreeing {
                 &mut comparison.agreeing_stake
             } else {
@@ -492,11 +461,6 @@ impl Clock {
         let time_us = i128::from(self.monotonic_time.0) + offset_us;
         Timestamp(time_us.clamp(0, u64::MAX.into()) as u64)
     }
-}
-
-fn can_report_suspicion(effects: &Effects, peer: PeerId) -> bool {
-    let report = ClockMessage::SuspectReport(Timestamp::default());
-    effects.get_peer_version(peer) >= report.get_min_version()
 }
 
 /// Returns whether the `votes` that are `true` have over half of the total weight.

@@ -103,7 +103,6 @@ impl Fixture {
                     self.peers[peer.0 as usize].0
                 });
             self.clock.update_lateness(
-                &self.effects,
                 self.justified_time,
                 OWN_STAKE > self.total_stake / 2,
                 |peer| self.peers[peer.0 as usize].0,
@@ -198,37 +197,20 @@ fn peer_lead_needs_over_a_tenth_of_the_stake() {
 
 #[test]
 fn step_is_reported_to_peers_only_once_it_has_lasted_as_long_as_its_size() {
-    for version in [ProtocolVersion::V3, ProtocolVersion::V4] {
-        let mut fixture = Fixture::new(0, &[(70, true, 0)]);
-        fixture.effects.peer_versions.insert(PeerId(0), version);
-        for (duration_s, expected_offset_ms) in [(99, 0), (2, 100_000)] {
-            fixture.run_for(duration_s, 100_000);
-            let (clock, effects) = (&mut fixture.clock, &mut fixture.effects);
-            clock.handle_message(effects, PeerId(0), ClockMessage::Query);
-            let expected = shift_time(fixture.true_time, expected_offset_ms);
-            let expected_report = match (version, expected_offset_ms) {
-                (ProtocolVersion::V4, 0) => ClockMessage::SuspectReport(expected),
-                _ => ClockMessage::Report(expected),
-            };
-            assert!(matches!(
-                std::iter::from_fn(|| effects.poll_output()).last(),
-                Some(Output::Send { message: crate::Message::Clock(report), .. }) if report == expected_report
-            ));
-        }
-    }
-}
-
-#[test]
-fn wrong_report_does_not_stop_a_node_whose_other_peers_have_version_1() {
-    for (stake, is_sampled, is_step_accepted) in [(1, true, true), (1_000, false, false)] {
-        let mut fixture = Fixture::new(0, &[(500, false, HOUR_MS)]);
-        let peer = PeerId(1);
-        fixture.peers.push((create_weight(stake, is_sampled), 0));
-        (fixture.effects.peer_versions).insert(peer, ProtocolVersion::V1);
-        fixture.clock.add_peer(&mut fixture.effects, peer);
-        fixture.run_for(10, 0);
-        assert_eq!(fixture.clock.find_problem(), None);
-        assert_eq!(fixture.run_for(10, HOUR_MS) != 0, is_step_accepted);
+    let mut fixture = Fixture::new(0, &[(70, true, 0)]);
+    for (duration_s, expected_offset_ms) in [(99, 0), (2, 100_000)] {
+        fixture.run_for(duration_s, 100_000);
+        let (clock, effects) = (&mut fixture.clock, &mut fixture.effects);
+        clock.handle_message(effects, PeerId(0), ClockMessage::Query);
+        let expected = shift_time(fixture.true_time, expected_offset_ms);
+        let expected_report = match expected_offset_ms {
+            0 => ClockMessage::SuspectReport(expected),
+            _ => ClockMessage::Report(expected),
+        };
+        assert!(matches!(
+            std::iter::from_fn(|| effects.poll_output()).last(),
+            Some(Output::Send { message: crate::Message::Clock(report), .. }) if report == expected_report
+        ));
     }
 }
 
@@ -402,14 +384,11 @@ fn queries_of_one_peer_have_a_rate_limit_and_the_last_one_is_answered() {
 }
 
 #[test]
-fn report_of_a_version_that_omits_steps_does_not_refute_a_forward_step() {
-    for (version, expected_lag_s) in [(ProtocolVersion::V3, 40), (ProtocolVersion::V4, 0)] {
-        let mut fixture = Fixture::new(0, &[(70, true, 0)]);
-        fixture.effects.peer_versions.insert(PeerId(0), version);
-        fixture.run_for(5, 0);
-        fixture.run_for(5, 40_000);
-        assert_eq!(fixture.clock.unrefuted_step.as_secs(), expected_lag_s);
-    }
+fn report_of_the_accepted_time_refutes_a_forward_step() {
+    let mut fixture = Fixture::new(0, &[(70, true, 0)]);
+    fixture.run_for(5, 0);
+    fixture.run_for(5, 40_000);
+    assert_eq!(fixture.clock.unrefuted_step.as_secs(), 0);
 }
 
 /// Returns a fixture with a correct clock that has received a certificate of a clock 40 s ahead.
@@ -440,16 +419,11 @@ fn early_certificate_ages_the_evidence_until_most_peers_refute_it() {
 }
 
 #[test]
-fn early_certificate_does_not_age_the_evidence_of_a_majority_pool_or_among_peers_of_version_1() {
-    for is_majority_pool in [false, true] {
-        let mut fixture = receive_early_certificate(&[(0, true, 40_000)]);
-        match is_majority_pool {
-            true => fixture.total_stake = OWN_STAKE,
-            false => drop((fixture.effects.peer_versions).insert(PeerId(0), ProtocolVersion::V1)),
-        }
-        fixture.run_for(1, 0);
-        assert_eq!(fixture.clock.get_suspected_lag(), Duration::ZERO);
-    }
+fn early_certificate_does_not_age_the_evidence_of_a_majority_pool() {
+    let mut fixture = receive_early_certificate(&[(0, true, 40_000)]);
+    fixture.total_stake = OWN_STAKE;
+    fixture.run_for(1, 0);
+    assert_eq!(fixture.clock.get_suspected_lag(), Duration::ZERO);
 }
 
 #[test]
@@ -488,14 +462,6 @@ fn lead_of_all_dialed_and_staked_peers_ages_the_evidence() {
         assert_eq!(lag.as_secs(), expected_lag_s, "peers = {peers:?}");
         assert_eq!(fixture.clock.is_time_suspect(), expected_lag_s > 0);
     }
-}
-
-#[test]
-fn dialed_peer_of_version_1_counts_against_the_lead_of_the_others() {
-    let mut fixture = Fixture::new(0, &[(0, true, HOUR_MS), (0, true, HOUR_MS)]);
-    (fixture.effects.peer_versions).insert(PeerId(0), ProtocolVersion::V1);
-    fixture.run_for(5, 0);
-    assert_eq!(fixture.clock.get_suspected_lag(), Duration::ZERO);
 }
 
 /// Returns the suspected lag of a node whose clock has `offset_ms`. It dials a relay with the same offset,

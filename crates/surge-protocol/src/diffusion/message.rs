@@ -4,7 +4,7 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{Bundle, BundleHash};
 use surge_crypto::Hash32;
-use surge_ledger::{ProtocolVersion, WriteSetForm};
+use surge_ledger::WriteSetForm;
 
 use super::{BodyOutline, BundleOffer, SegmentKey, ShortId, SnapshotMessage};
 use crate::{ObjectKey, Priority};
@@ -77,16 +77,7 @@ pub enum DiffusionMessage {
     SubscribeToStripes(#[n(0)] u16),
 }
 
-impl crate::VersionedMessage for DiffusionMessage {
-    fn get_min_version(&self) -> ProtocolVersion {
-        match self {
-            Self::Bundle(bundle) => bundle.get_min_version(),
-            Self::SubscribeToStripes(_) => ProtocolVersion::V2,
-            Self::Chunks(_, ChunkMessage::Outline(_)) => ProtocolVersion::V3,
-            _ => ProtocolVersion::V1,
-        }
-    }
-}
+impl crate::VersionedMessage for DiffusionMessage {}
 
 impl crate::requests::Reply for DiffusionMessage {
     fn is_catch_up_data(&self) -> bool {

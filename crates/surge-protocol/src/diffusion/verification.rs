@@ -178,8 +178,7 @@ impl Diffusion {
             .praos
             .get_parameters(&self.config, self.config.get_slot(now));
         !cache.is_known(bundle.hash().into())
-            && bundle.get_min_version() <= parameters.protocol_version
-            && bundle.is_conforming()
+            && bundle.has_permitted_format(parameters.rules())
             && self.is_fresh(now, bundle)
             && cache.origins.is_admissible(bundle)
     }

@@ -5,7 +5,6 @@ use std::{collections::VecDeque, time::Duration};
 use minicbor::{CborLen, Decode, Encode};
 use rand::seq::IteratorRandom;
 use surge_consensus::{Anchor, AnnouncementId, FollowUp, Header, Timestamp};
-use surge_ledger::ProtocolVersion;
 
 use super::{
     Endorsement,
@@ -36,14 +35,7 @@ pub enum EndorsementMessage {
     ProbeReply(#[n(0)] u64),
 }
 
-impl crate::VersionedMessage for EndorsementMessage {
-    fn get_min_version(&self) -> ProtocolVersion {
-        match self {
-            Self::FollowUp(_) | Self::GetAncestry(_) => ProtocolVersion::V1,
-            Self::Probe(_) | Self::ProbeReply(_) => ProtocolVersion::V3,
-        }
-    }
-}
+impl crate::VersionedMessage for EndorsementMessage {}
 
 #[derive(Debug)]
 pub(super) struct PeerState {

@@ -28,7 +28,7 @@ use surge_consensus::{
     Anchor, Announcement, AnnouncementId, Bundle, Certificate, ChainConfig, Committee, EbCommit,
     Timestamp, ValidatedEb,
 };
-use surge_ledger::{Coin, PoolId, ProtocolVersion, WriteSetSegment};
+use surge_ledger::{Coin, PoolId, WriteSetSegment};
 
 pub(crate) use self::{
     budget::collect_bundles,
@@ -61,7 +61,7 @@ pub(crate) enum EndorsementEvent {
         committee: Arc<Committee>,
         voting_ends: Timestamp,
         expires: Timestamp,
-        route: Option<Route>,
+        route: Route,
     },
     /// A validation has finished, whatever its verdict, or was cancelled.
     ValidationEnded,
@@ -320,10 +320,8 @@ impl Endorsement {
             upstream: source,
             ends: entry.get_route_end(&self.limits),
         };
-        // Nodes of version 1 do not pass votes upstream.
-        let has_route = entry.anchor.context.parameters.protocol_version >= ProtocolVersion::V2;
         self.events.push_back(EndorsementEvent::Announced {
-            route: has_route.then_some(route),
+            route,
             id,
             committee,
             voting_ends,

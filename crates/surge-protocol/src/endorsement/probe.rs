@@ -8,7 +8,7 @@ use surge_consensus::Timestamp;
 use super::{
     Endorsement, EndorsementMessage, gossip::PeerState, voting::VoteState, wait::RoundTrip,
 };
-use crate::{Effects, PeerId, Priority, VersionedMessage, token_bucket::TokenBucket};
+use crate::{Effects, PeerId, Priority, token_bucket::TokenBucket};
 
 /// After this long without a reply, a further peer gets a probe.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,12 +48,10 @@ impl Endorsement {
             .filter(|entry| entry.vote == VoteState::Undecided)
             .map(|entry| entry.wait)
             .collect();
-        let min_version = EndorsementMessage::Probe(0).get_min_version();
         let candidates: Vec<_> = (self.peers.iter())
-            .filter(|&(&peer, state)| {
+            .filter(|(_, state)| {
                 state.probe.is_none()
                     && (waits.iter()).any(|wait| wait.needs_probe(state.connection_time, now))
-                    && effects.get_peer_version(peer) >= min_version
             })
             .map(|(&peer, _)| peer)
             .collect();

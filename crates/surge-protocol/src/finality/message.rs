@@ -2,7 +2,6 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{CheckpointCertificate, Height};
-use surge_ledger::ProtocolVersion;
 
 /// A node sends only certificates that it has verified and stored.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
@@ -30,11 +29,4 @@ pub enum FinalityMessage {
     Nomination(#[n(0)] Box<CheckpointCertificate>),
 }
 
-impl crate::VersionedMessage for FinalityMessage {
-    fn get_min_version(&self) -> ProtocolVersion {
-        match self {
-            Self::Nomination(_) => ProtocolVersion::V2,
-            _ => ProtocolVersion::V1,
-        }
-    }
-}
+impl crate::VersionedMessage for FinalityMessage {}

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::Timestamp;
-use surge_ledger::{ProtocolVersion, TransactionError, VerifiedTransaction, Work};
+use surge_ledger::{TransactionError, VerifiedTransaction, Work};
 
 use super::{
     Mempool,
@@ -419,7 +419,7 @@ impl Mempool {
         let ttl = transaction.ttl().unwrap_or(u64::MAX);
         let certification_delay = self.flow.limits().certification_delay;
         if ttl >= get_min_ttl(certification_delay)
-            || parameters.protocol_version == ProtocolVersion::V1
+            || !parameters.rules().has_eb_validity_bounds
             || !transaction.is_endorsable(parameters.protocol_version)
             || self.fits_ranking_blocks(transaction)
         {

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{StakeDistribution, Timestamp};
 use surge_crypto::ed25519;
-use surge_ledger::{Coin, ProtocolVersion};
+use surge_ledger::Coin;
 
 use super::{
     MempoolMessage,
@@ -82,18 +82,15 @@ pub(super) struct WaitReports {
     slow_stake_start_time: Option<Timestamp>,
     median_ordinary_level: FeeLevel,
     median_floor_surplus: Coin,
-    /// The peers whose version sends reports.
     peers: BTreeMap<PeerId, PeerState>,
 }
 
 impl WaitReports {
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
-        if info.protocol_version >= ProtocolVersion::V3 {
-            let state = self.peers.entry(peer).or_default();
-            (state.is_outbound, state.identity) = (info.is_outbound, Some(info.identity));
-            if self.own != WaitReport::default() {
-                effects.send(peer, Priority::Vote, MempoolMessage::Waits(self.own));
-            }
+        let state = self.peers.entry(peer).or_default();
+        (state.is_outbound, state.identity) = (info.is_outbound, Some(info.identity));
+        if self.own != WaitReport::default() {
+            effects.send(peer, Priority::Vote, MempoolMessage::Waits(self.own));
         }
     }
 

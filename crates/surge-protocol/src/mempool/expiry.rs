@@ -9,7 +9,7 @@ use bytes::Bytes;
 use foldhash::{HashSet, fast::RandomState};
 use indexmap::IndexSet;
 use surge_consensus::{AppliedBlock, ChainConfig, Timestamp};
-use surge_ledger::{OutputReference, ProtocolVersion, Slot, TransactionId, VerifiedTransaction};
+use surge_ledger::{OutputReference, Slot, TransactionId, VerifiedTransaction};
 
 use super::{
     JobOutput, MAX_BATCH_COUNT, Mempool, MempoolJobResult,
@@ -118,7 +118,7 @@ impl FinalityCheck {
             .map(|anchor| &anchor.context);
         let has_v1_anchor = contexts
             .chain([self.confirmed.praos.context()])
-            .any(|context| context.parameters.protocol_version == ProtocolVersion::V1);
+            .any(|context| !context.parameters.rules().has_eb_validity_bounds);
         let commit_window_slots =
             self.config.count_slots(self.config.lane.max_commit_age_ms) * u64::from(has_v1_anchor);
         ttl.saturating_add(commit_window_slots) <= self.confirmed.slot

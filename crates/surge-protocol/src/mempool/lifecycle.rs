@@ -15,7 +15,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use foldhash::HashSet;
 use surge_consensus::Timestamp;
-use surge_ledger::{ProtocolVersion, TransactionError, TransactionId, VerifiedTransaction};
+use surge_ledger::{TransactionError, TransactionId, VerifiedTransaction};
 
 use super::{
     MAX_BATCH_COUNT, Mempool,
@@ -139,8 +139,12 @@ impl Mempool {
             self.mark_selected(batch);
         }
         let batches: Vec<_> = change.iter_removed().chain(change.iter_added()).collect();
-        let is_ttl_binding =
-            self.views.get_context().parameters.protocol_version >= ProtocolVersion::V2;
+        let is_ttl_binding = self
+            .views
+            .get_context()
+            .parameters
+            .rules()
+            .has_eb_validity_bounds;
         let has_passed = |ttl| is_ttl_binding && ttl <= self.views.chain.tip().slot;
         let has_new_tip = !change.new.blocks.is_empty() || !change.old.blocks.is_empty();
         let affected_ids = self.local.collect_ids(|entry| match entry.stage {

@@ -2,7 +2,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::BlockHash;
-use surge_ledger::{ProtocolVersion, TransactionId};
+use surge_ledger::TransactionId;
 
 use super::{ClaimKey, EncodedTransaction, WaitReport};
 
@@ -34,11 +34,4 @@ pub enum MempoolMessage {
     Waits(#[n(0)] WaitReport),
 }
 
-impl crate::VersionedMessage for MempoolMessage {
-    fn get_min_version(&self) -> ProtocolVersion {
-        match self {
-            Self::Waits(_) => ProtocolVersion::V3,
-            _ => ProtocolVersion::V1,
-        }
-    }
-}
+impl crate::VersionedMessage for MempoolMessage {}

@@ -174,7 +174,6 @@ impl Node {
         ];
         let problems = effects.find_stalls().into_iter().chain(problems).flatten();
         if (self.health).update_readiness(effects, &tip.praos, problems) {
-            self.sync.handle_readiness_change(effects);
             self.mempool.handle_readiness_change(effects);
         }
     }
@@ -201,7 +200,6 @@ impl Node {
                 self.peers.get_weight(peer)
             });
         self.clock.update_lateness(
-            effects,
             self.config.get_round_start(self.finality.justified().round),
             own_pool.is_some_and(|pool| pool.stake > stake.total_stake() / 2),
             |peer| self.peers.get_weight(peer),
@@ -368,7 +366,7 @@ impl StateMachine for Node {
                 self.handle_tick();
             }
             Event::PeerConnected { peer, info } => {
-                effects.peer_versions.insert(peer, info.protocol_version);
+                effects.peer_versions.insert(peer, info.wire_version);
                 self.health.duplicate_key.handle_connected(now, peer, &info);
                 self.peers.handle_connected(effects, peer, info);
             }

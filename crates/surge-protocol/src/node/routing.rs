@@ -1,7 +1,6 @@
 //! Delivers the events of each component to the others.
 
 use surge_consensus::{CheckpointCertificate, FollowUp, VoteSubject};
-use surge_ledger::ProtocolVersion;
 
 use super::Node;
 use crate::{
@@ -158,10 +157,7 @@ impl Node {
                 {
                     self.own_blocks.check_header(effects.now, &anchor.header);
                 }
-                // Older nodes do not pass checkpoint votes upstream.
-                if anchor.context.parameters.protocol_version >= ProtocolVersion::V3 {
-                    self.votes.record_flood(&anchor.header, source);
-                }
+                self.votes.record_flood(&anchor.header, source);
                 let message = ChainMessage::Header(anchor.header.clone()).into();
                 self.endorsement
                     .handle_header(effects, anchor, message, source)
@@ -230,9 +226,7 @@ impl Node {
                 let subject = VoteSubject::EndorserBlock(id);
                 self.votes
                     .open_subject(effects, subject, committee, voting_ends, expires);
-                if let Some(route) = route {
-                    self.votes.set_route(&subject, route);
-                }
+                self.votes.set_route(&subject, route);
             }
             EndorsementEvent::Equivocated(id) => {
                 (self.votes).end_voting(effects.now, &VoteSubject::EndorserBlock(id))

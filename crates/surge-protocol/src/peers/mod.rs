@@ -26,7 +26,7 @@ use indexmap::IndexMap;
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{Bitmap, StakeDistribution, Timestamp};
 use surge_crypto::{Hash32, ed25519};
-use surge_ledger::{Coin, ProtocolVersion};
+use surge_ledger::Coin;
 
 use self::address_book::{AddressBook, MAX_SHARED_ADDRESSES};
 use self::dialing::{DialSchedule, Role};
@@ -75,14 +75,7 @@ pub enum PeerMessage {
     Pools(#[n(0)] Vec<Advertisement>),
 }
 
-impl crate::VersionedMessage for PeerMessage {
-    fn get_min_version(&self) -> ProtocolVersion {
-        match self {
-            Self::Join(_) | Self::JoinReply { .. } | Self::Leave => ProtocolVersion::V1,
-            Self::FindPools(_) | Self::Pools(_) => ProtocolVersion::V2,
-        }
-    }
-}
+impl crate::VersionedMessage for PeerMessage {}
 
 /// How costly it is for an adversary to control a peer.
 #[derive(Clone, Copy, Debug, Default)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use surge_consensus::{MAX_BUNDLE_BYTES, Timestamp};
-use surge_ledger::{ProtocolVersion, WriteSetForm};
+use surge_ledger::WriteSetForm;
 
 use super::{BundleOffer, MAX_PENDING_REQUESTS, ShortId, score::PeerScore};
 use crate::{PeerId, PeerInfo, Priority, token_bucket::TokenBucket};
@@ -52,7 +52,6 @@ pub(crate) fn create_allowance(
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub id: PeerId,
-    pub protocol_version: ProtocolVersion,
     pub has_stake: bool,
     /// Whether this node is a relay of the peer.
     pub is_own_producer: bool,
@@ -100,7 +99,6 @@ impl Peer {
             queue_reported_at: Timestamp::default(),
             is_catching_up: false,
             is_catch_up_announced: false,
-            protocol_version: info.protocol_version,
             has_stake: false,
             is_own_producer: false,
             score: PeerScore::new(link_bytes_per_s),

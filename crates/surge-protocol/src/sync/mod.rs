@@ -51,11 +51,7 @@ pub enum SyncMessage {
     },
 }
 
-impl VersionedMessage for SyncMessage {
-    fn get_min_version(&self) -> surge_ledger::ProtocolVersion {
-        surge_ledger::ProtocolVersion::V2
-    }
-}
+impl VersionedMessage for SyncMessage {}
 
 /// The result of a job of this component.
 #[derive(Clone, Debug)]
@@ -123,7 +119,6 @@ impl Synchronizer {
         };
         self.peers.insert(peer, state);
         self.forward_refutation(effects, peer);
-        announce_readiness(effects, peer);
     }
 
     pub fn remove_peer(&mut self, peer: PeerId) {
@@ -232,12 +227,6 @@ impl Synchronizer {
         );
     }
 
-    pub fn handle_readiness_change(&self, effects: &mut Effects) {
-        for &peer in self.peers.keys() {
-            announce_readiness(effects, peer);
-        }
-    }
-
     /// Distrusts everything that the node learned before it was suspended.
     pub fn handle_resume(&mut self, effects: &Effects) {
         self.status.handle_resume(effects.now);
@@ -246,11 +235,5 @@ impl Synchronizer {
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         self.snapshot.collect_metrics(metrics);
         self.backfill.collect_metrics(metrics);
-    }
-}
-
-fn announce_readiness(effects: &mut Effects, peer: PeerId) {
-    if effects.readiness.may_report_absence() {
-        effects.send(peer, Priority::Control, ChainMessage::Live);
     }
 }

@@ -6,7 +6,6 @@ use std::{collections::BTreeMap, time::Duration};
 
 use surge_consensus::{ChainConfig, Timestamp};
 use surge_crypto::ed25519;
-use surge_ledger::ProtocolVersion;
 
 pub use self::store::{
     MemoryStore, create_admission, create_finality_proof, create_snapshot_import,
@@ -42,7 +41,7 @@ pub fn create_peer_info(
     round_trip_time: Duration,
 ) -> PeerInfo {
     PeerInfo {
-        protocol_version: ProtocolVersion::LATEST,
+        wire_version: crate::WireVersion::LATEST,
         identity,
         address: ([127, 0, 0, 1], 1).into(),
         is_outbound,

@@ -9,7 +9,7 @@ use super::VoteMessage;
 use super::jobs::SubjectContext;
 use super::peer_set::PeerSet;
 use super::tally::Tally;
-use crate::{Effects, JobId, PeerId, Priority, VersionedMessage};
+use crate::{Effects, JobId, PeerId, Priority};
 
 /// Minimum time between two requests. It also limits the rate of verification batches.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
@@ -296,10 +296,6 @@ impl Collector {
             return;
         };
         let subject = self.context.subject;
-        // Such a peer gets no request, so it must not time out.
-        if effects.get_peer_version(peer) < subject.get_min_version() {
-            return;
-        }
         let request = match &self.tally {
             Some(tally) if tally.get_quorum().is_some() => return,
             Some(tally) => {

@@ -2,7 +2,6 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{Bitmap, Certificate, Vote, VoteSubject};
-use surge_ledger::ProtocolVersion;
 
 use crate::VersionedMessage;
 
@@ -52,20 +51,7 @@ pub enum VoteMessage {
     },
 }
 
-impl VersionedMessage for VoteSubject {
-    fn get_min_version(&self) -> ProtocolVersion {
-        match self {
-            Self::Heartbeat(_) => ProtocolVersion::V4,
-            Self::EndorserBlock(_) | Self::Checkpoint(_) => ProtocolVersion::V1,
-        }
-    }
-}
-
-impl VersionedMessage for VoteMessage {
-    fn get_min_version(&self) -> ProtocolVersion {
-        self.get_subject().get_min_version()
-    }
-}
+impl VersionedMessage for VoteMessage {}
 
 impl VoteMessage {
     pub(super) fn get_subject(&self) -> &VoteSubject {

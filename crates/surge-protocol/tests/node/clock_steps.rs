@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use surge_consensus::ChainRule;
-use surge_ledger::ProtocolVersion;
 use surge_protocol::{
-    ChainPoint, Event, Message, PeerId, Problem, VersionedMessage, chain::ChainMessage,
-    clock::ClockMessage,
+    ChainPoint, Event, Message, PeerId, Problem, chain::ChainMessage, clock::ClockMessage,
 };
 
 use crate::{
@@ -253,10 +251,6 @@ fn refutation_of_the_genesis_reaches_each_upgraded_peer_once_and_ends_with_the_f
     assert_eq!(
         Vec::from_iter(refutations.map(|(peer, _)| *peer)),
         [harness.peer, later_peer]
-    );
-    assert_eq!(
-        ChainMessage::GenesisRefuted.get_min_version(),
-        ProtocolVersion::V4
     );
 
     harness.run_rounds(2);

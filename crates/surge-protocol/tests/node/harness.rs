@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
-use surge_ledger::ProtocolVersion;
 use surge_ledger::Slot;
 use surge_protocol::{
     ChainPoint,
@@ -385,7 +384,7 @@ impl Harness {
     /// Connects the node of the pool at `pool_index` as `peer`.
     pub fn join_mesh(&mut self, peer: PeerId, pool_index: usize) -> PeerInfo {
         let info = PeerInfo {
-            protocol_version: ProtocolVersion::LATEST,
+            wire_version: surge_protocol::WireVersion::LATEST,
             identity: self.network.pools[pool_index].keys.node_key.public_key(),
             address: ([127, 0, 0, 1], 3_001 + pool_index as u16).into(),
             is_outbound: false,

@@ -163,7 +163,7 @@ fn producer_stops_signing_while_its_clock_disagrees_with_its_relay() {
         address,
         is_outbound: true,
         round_trip_time: Duration::from_millis(10),
-        protocol_version: surge_ledger::ProtocolVersion::LATEST,
+        wire_version: surge_protocol::WireVersion::LATEST,
     };
     harness.handle_event(Event::PeerConnected { peer, info });
     harness.peer = peer;

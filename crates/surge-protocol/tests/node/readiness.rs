@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use surge_consensus::{ChainRule, testing::BlockContent};
 use surge_crypto::ed25519;
-use surge_ledger::ProtocolVersion;
 use surge_protocol::{
     AdmissionStatus, ChainPoint, ClientKey, Event, HistorySource, IsolationCause, PeerId, PeerInfo,
     Problem, StallCause, SubmissionId, peers::PeerMessage, testing::create_admission,
@@ -28,7 +27,7 @@ fn connect_identity(
         address: ([127, 0, 2, 1], 3_001).into(),
         is_outbound,
         round_trip_time: Duration::from_millis(10),
-        protocol_version: ProtocolVersion::LATEST,
+        wire_version: surge_protocol::WireVersion::LATEST,
     };
     harness.handle_event(Event::PeerConnected { peer, info });
 }

@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
 use surge_crypto::{Hash32, ed25519};
-use surge_ledger::ProtocolVersion;
 use surge_protocol::{
     ChainPoint, Event, HistorySource, Message, PeerId, PeerInfo, Problem, chain::ChainMessage,
     peers::PeerMessage, votes::VoteMessage,
@@ -97,7 +96,7 @@ impl Harness {
             address: ([127, 0, 1, index], 3_001).into(),
             is_outbound: false,
             round_trip_time: Duration::from_millis(10),
-            protocol_version: ProtocolVersion::LATEST,
+            wire_version: surge_protocol::WireVersion::LATEST,
         };
         self.handle_event(Event::PeerConnected { peer, info });
         self.send_from_peer(peer, PeerMessage::Join(None));

@@ -17,7 +17,7 @@ pub fn read_certificates(
     body: &Body<'_>,
     version: ProtocolVersion,
 ) -> Result<Vec<Vec<StakeAction>>, TransactionError> {
-    if version < ProtocolVersion::V2 {
+    if !version.rules().has_conway_format {
         return body.read_optional_set(body::CERTIFICATES, |bytes| {
             to_actions(codec::decode(bytes)?)
         });

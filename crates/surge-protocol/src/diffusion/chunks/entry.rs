@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use surge_consensus::{BODY_CHUNK_BYTES, Header, Timestamp};
-use surge_ledger::{ProtocolVersion, Slot};
+use surge_ledger::Slot;
 
 use super::{BodyOutline, OutlineContext, jobs::create_decode_job, transfer::Transfer};
 use crate::requests::{Mesh, PeerIndex, PeerSet, RequestScheduler};
@@ -188,10 +188,7 @@ impl Entry {
             return 0;
         }
         self.flood_outline(effects, mesh, outline);
-        let older_peers = (mesh.members().iter())
-            .filter(|&peer| mesh[peer].protocol_version < ProtocolVersion::V3);
-        let push_targets = older_peers.collect();
-        let restored_count = self.restore_chunks(effects, mesh, context.cache, push_targets);
+        let restored_count = self.restore_chunks(effects, mesh, context.cache, PeerSet::default());
         tracing::debug!(key = ?self.transfer.key, restored_count, needed_count = self.transfer.count_needed_chunks(|_| true), "received an outline");
         restored_count
     }

@@ -6,8 +6,6 @@
 
 use std::cmp::Reverse;
 
-use surge_ledger::ProtocolVersion;
-
 use super::transfer::{Restoration, Transfer};
 use crate::requests::{Mesh, Peer, PeerIndex, PeerSet};
 use crate::{
@@ -217,9 +215,7 @@ impl Transfer {
 
 /// Gives each stripe one parent from the better half of the parents and one from the other half.
 pub(in crate::diffusion) fn subscribe_to_stripes(effects: &mut Effects, mesh: &mut Mesh) {
-    let members = mesh.members().iter();
-    let mut peers =
-        Vec::from_iter(members.filter(|&peer| mesh[peer].protocol_version >= ProtocolVersion::V2));
+    let mut peers = Vec::from_iter(mesh.members().iter());
     peers.sort_by_key(|&peer| {
         (
             Reverse(mesh[peer].relay_score),

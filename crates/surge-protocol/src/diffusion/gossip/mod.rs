@@ -173,9 +173,7 @@ pub(super) fn queue_offers(mesh: &mut Mesh, bundle: &Bundle, holders: PeerSet) {
 }
 
 fn queue_offer(peer: &mut Peer, bundle: &Bundle) {
-    if let Some(salt) = peer.salt
-        && bundle.get_min_version() <= peer.protocol_version
-    {
+    if let Some(salt) = peer.salt {
         peer.unsent_offers.push(BundleOffer::new(bundle, salt));
     }
 }

@@ -7,11 +7,10 @@ use surge_consensus::{
     VerifiedBundle,
 };
 use surge_crypto::{Hash32, codec, ed25519};
-use surge_ledger::ProtocolVersion;
 
 use super::{bodies::assert_delivered, network::Network, withhold_data};
 use crate::{
-    ObjectKey, PeerId, Priority,
+    ObjectKey, Priority,
     diffusion::{BodyOutline, ChunkMessage, Demand, DiffusionMessage},
 };
 
@@ -247,27 +246,6 @@ fn body_with_a_wrong_outline_arrives_through_its_chunks() {
                 .all(|node| node.effects.poll_violation().is_none())
         );
     }
-}
-
-#[test]
-fn restored_chunks_are_pushed_to_a_subscriber_of_version_2() {
-    let mut network = create_line(3);
-    network.nodes[0].filter_message = withhold_data;
-    network.nodes[2].filter_message = |_| None;
-    let relay = &mut network.nodes[1];
-    relay
-        .effects
-        .peer_versions
-        .insert(PeerId(2), ProtocolVersion::V2);
-    let mesh = &mut relay.diffusion.scheduler.mesh;
-    let peer = mesh.find_peer(PeerId(2)).unwrap();
-    mesh[peer].protocol_version = ProtocolVersion::V2;
-    let bundled = BundledBlock::new(&mut network, 0);
-    bundled.insert_bundles(&mut network, 0..3, 0..22);
-    bundled.publish_body(&mut network, bundled.create_outline());
-    network.run_for_ms(75);
-    assert_delivered(&network, &bundled.block);
-    assert_eq!(network.nodes[2].get_received_bytes("body_outline"), 0);
 }
 
 #[test]

@@ -117,7 +117,7 @@ fn request_join(
     network.link_count += 1;
     let peer = PeerId(network.link_count);
     let info = PeerInfo {
-        protocol_version: ProtocolVersion::LATEST,
+        wire_version: crate::WireVersion::LATEST,
         identity: get_identity(identity_index),
         address: source,
         is_outbound: false,

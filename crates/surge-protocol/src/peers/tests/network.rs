@@ -134,7 +134,7 @@ impl Network {
         self.links.insert(peer, (dialer, listener));
         for (node, remote, is_outbound) in [(dialer, listener, true), (listener, dialer, false)] {
             let info = PeerInfo {
-                protocol_version: ProtocolVersion::LATEST,
+                wire_version: crate::WireVersion::LATEST,
                 identity: get_identity(remote),
                 address: get_address(remote),
                 is_outbound,

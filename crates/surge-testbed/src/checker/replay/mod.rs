@@ -130,7 +130,7 @@ impl Replay {
             let version = (report.protocol_version)
                 .unwrap_or(self.config.initial_parameters.protocol_version);
             // From version 4, the first commit that the node omits must itself fail.
-            if (applied_count > 0 || version >= ProtocolVersion::V4)
+            if (applied_count > 0 || version.rules().has_void_body_commits)
                 && let Some(attempted) = commits.get(..=applied_count)
             {
                 (transactions, _) = self.list_transactions(height, objects, attempted, &[]);

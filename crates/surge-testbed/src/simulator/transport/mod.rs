@@ -20,7 +20,6 @@ use std::{
 use foldhash::HashMap;
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::Timestamp;
-use surge_ledger::ProtocolVersion;
 use surge_protocol::{Event, Message, PeerId, PeerInfo, Priority};
 
 pub use self::packet::{Packet, get_address};
@@ -203,7 +202,7 @@ impl<'a> Transport<'a> {
             return;
         };
         let info = PeerInfo {
-            protocol_version: ProtocolVersion::LATEST,
+            wire_version: surge_protocol::WireVersion::LATEST,
             identity: self.world.plan.nodes[connection.remote_node]
                 .keys
                 .node_key
