@@ -24,7 +24,7 @@ its chain omits. The losing side of a partition signed no such certificate.
 certificates. No withheld certificate overrides an honest chain in eight rounds (1,084,316 states). With
 partitions, six rounds (602,444 states) finalize no conflict, and connected pools always recover. Removing the
 nomination, its weight, or the condition that it is of the previous round each gives a counterexample. The
-cool-down has [its own model](bug-crash-starts-cool-down.md).
+cool-down has [its own model](bugs/crash-starts-cool-down.md).
 
 ## Simulated attack
 
