@@ -1,6 +1,6 @@
 //! Evidence of a majority while the checkpoints pass from one committee to the next.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use surge_consensus::{testing::BlockContent, *};
 use surge_ledger::{StakeAction, verify_transaction};
@@ -20,7 +20,7 @@ pub fn create_committee_change(
     percents: [u64; 3],
     committee_size: u16,
 ) -> (Harness, Arc<AppliedBlock>) {
-    let (mut harness, last_block) = run_until_committee_change(percents, committee_size);
+    let (mut harness, last_block) = run_until_committee_change(percents, committee_size, 0);
     let blocks = harness.create_fork(&last_block, 3);
     harness.announce_tip(&blocks[2]);
     harness.finalize_block(&last_block);
@@ -30,15 +30,18 @@ pub fn create_committee_change(
     (harness, last_block)
 }
 
-/// Returns a node at the start of epoch 2, and the last block of epoch 1.
+/// Returns a node at the start of epoch 2, and the last block of epoch 1. Each `start_delay_s` gives
+/// another leader schedule.
 fn run_until_committee_change(
     percents: [u64; 3],
     committee_size: u16,
+    start_delay_s: u64,
 ) -> (Harness, Arc<AppliedBlock>) {
     let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
         for (pool, percent) in genesis.ledger.pools.iter_mut().zip(percents) {
             pool.stake = percent * 10_000_000;
         }
+        genesis.start_time_s += start_delay_s;
         genesis.consensus.committee_size = committee_size;
         genesis.consensus.confirmation_depth = 2;
         genesis.consensus.epoch_length_slots = EPOCH_LENGTH_SLOTS;
@@ -190,19 +193,34 @@ enum RoundResult {
     Missed,
 }
 
+/// Returns a node at the start of epoch 2, with the last block of epoch 1 and two descendants that
+/// leave a second of that epoch's first round.
+fn create_early_blocks() -> (Harness, Vec<Arc<AppliedBlock>>) {
+    let mut candidates = (0..100).map(|start_delay_s| {
+        let (harness, last_block) = run_until_committee_change([80, 19, 1], 4, start_delay_s);
+        let mut blocks = vec![last_block];
+        for index in 0..2 {
+            let content = BlockContent {
+                min_slot: 2 * EPOCH_LENGTH_SLOTS,
+                ..BlockContent::default()
+            };
+            blocks.push(harness.network.extend_chain(&blocks[index], content));
+        }
+        (harness, blocks)
+    });
+    let is_early = |(harness, blocks): &(Harness, Vec<Arc<AppliedBlock>>)| {
+        let config = &harness.network.config;
+        let end_time = config.get_slot_start(blocks[2].slot) + Duration::from_secs(1);
+        config.get_round(end_time) == config.get_round(harness.now)
+    };
+    candidates.find(is_early).unwrap()
+}
+
 /// Returns whether the node may report an absence at the end of each round from the start of epoch 2.
 /// The pools of the next committee sign nothing, like those of an earlier release without a seat.
 fn list_absence_permissions(results: &[RoundResult]) -> Vec<bool> {
-    let (mut harness, last_block) = run_until_committee_change([80, 19, 1], 4);
-    let config = harness.network.config.clone();
-    let mut blocks = vec![last_block.clone()];
-    for index in 0..2 {
-        let content = BlockContent {
-            min_slot: 2 * EPOCH_LENGTH_SLOTS,
-            ..BlockContent::default()
-        };
-        blocks.push(harness.network.extend_chain(&blocks[index], content));
-    }
+    let (mut harness, blocks) = create_early_blocks();
+    let (config, last_block) = (harness.network.config.clone(), blocks[0].clone());
     let first_round = config.get_round(harness.now);
     harness.run_until(config.get_slot_start(blocks[2].slot));
     harness.serve_blocks(&blocks);
