@@ -1,5 +1,7 @@
 //! Figures about blocks: adoption, orphans, endorser blocks and recovery from faults.
 
+use std::ops::Range;
+
 use itertools::Itertools;
 use serde::Serialize;
 
@@ -11,7 +13,10 @@ use super::{
 use crate::{
     client::{NodeView, Timeline, is_honest},
     network::{LOAD_START_MS, NetworkPlan},
-    record::{BlockPoint, ChainBlock, Counter, FaultRecord, NodeEventKind, RunRecord, RunTime},
+    record::{
+        BlockPoint, ChainBlock, Counter, FaultRecord, NodeEventKind, RowRecord, RunRecord, RunTime,
+        Submission,
+    },
     scenario::FaultKind,
 };
 
@@ -34,6 +39,8 @@ pub struct ChainFigures {
     /// Slots that a running honest pool led, but forged no block in.
     pub lost_leader_slot_count: u64,
     pub void_block_count: usize,
+    #[serde(flatten)]
+    pub bodies: BodyFigures,
     /// The most blocks that an honest node rolled back at once.
     pub max_rollback_block_count: usize,
     pub orphaned_block_fraction: Option<f64>,
@@ -51,6 +58,14 @@ pub struct ChainFigures {
     pub backfill_spare_link_fraction: Option<f64>,
     pub faults: Vec<FaultFigures>,
     pub blocks: Vec<BlockFigures>,
+}
+
+/// How much of the load the bodies of the honest pools' winning blocks hold.
+#[derive(Clone, Debug, Serialize)]
+pub struct BodyFigures {
+    /// The mean share of `max_body_bytes`.
+    pub body_fill_fraction: Option<f64>,
+    pub empty_body_fraction: Option<f64>,
 }
 
 /// One block of the winning chain.
@@ -121,7 +136,10 @@ impl ChainFigures {
             .map(get_adoption_delay)
             .collect();
         let forged_count = record.sum_honest_counter(Counter::ForgedBlocks);
+        let blocks = analysis.describe_blocks();
+        let load_times_s = 0.0..convert_to_load_time_s(plan.load_end_ms());
         Self {
+            bodies: BodyFigures::from_blocks(plan, &blocks, &load_times_s),
             block_count: record.chain.len(),
             block_adoption_s: loaded_blocks.clone().map(get_adoption_delay).collect(),
             delta_s,
@@ -152,7 +170,7 @@ impl ChainFigures {
             max_backfill_s: analysis
                 .compute_max_delay_s(|_| true, |recovery| recovery.backfilled_ms),
             backfill_spare_link_fraction: analysis.compute_backfill_fraction(),
-            blocks: analysis.describe_blocks(),
+            blocks,
             faults: record
                 .faults
                 .iter()
@@ -167,6 +185,50 @@ pub(super) fn multiply_by_block_rate(plan: &NetworkPlan, delta_s: Percentiles) -
     Some(delta_s.p95? * 1_000.0 / plan.block_interval_ms() as f64)
 }
 
+/// Returns, for each winning block, the bytes in its body of the transactions that `is_counted` accepts.
+pub(super) fn sum_body_bytes(
+    record: &RunRecord,
+    is_counted: impl Fn(&RowRecord, &Submission) -> bool,
+) -> Vec<u32> {
+    let mut body_sizes = vec![0; record.chain.len()];
+    for row in &record.rows {
+        let mut submissions = row.submissions.iter();
+        if let Some((submission, landing)) =
+            submissions.find_map(|submission| Some((submission, submission.landing?)))
+            && landing.is_in_body
+            && is_counted(row, submission)
+            && let Some(size_bytes) = body_sizes.get_mut(landing.position.height as usize - 1)
+        {
+            *size_bytes += submission.size_bytes;
+        }
+    }
+    body_sizes
+}
+
+impl BodyFigures {
+    pub(super) fn new(plan: &NetworkPlan, body_sizes: impl Iterator<Item = u32>) -> Self {
+        let body_sizes = body_sizes.map(f64::from).collect_vec();
+        let block_count = body_sizes.len() as f64;
+        let capacity_bytes = block_count * plan.genesis().parameters.max_body_bytes as f64;
+        let empty_count = body_sizes.iter().filter(|&&size| size == 0.0).count();
+        Self {
+            body_fill_fraction: compute_ratio(body_sizes.iter().sum(), capacity_bytes),
+            empty_body_fraction: compute_ratio(empty_count as f64, block_count),
+        }
+    }
+
+    /// Describes those of `blocks` that honest pools forged in `times_s`.
+    pub(super) fn from_blocks(
+        plan: &NetworkPlan,
+        blocks: &[BlockFigures],
+        times_s: &Range<f64>,
+    ) -> Self {
+        let blocks =
+            (blocks.iter()).filter(|block| block.is_honest && times_s.contains(&block.forged_s));
+        Self::new(plan, blocks.map(|block| block.body_bytes))
+    }
+}
+
 impl Analysis<'_> {
     fn is_honest_block(&self, point: &BlockPoint) -> bool {
         let replayed = self.record.replayed_blocks.get(point.height as usize - 1);
@@ -174,16 +236,10 @@ impl Analysis<'_> {
     }
 
     fn describe_blocks(&self) -> Vec<BlockFigures> {
-        let body_transactions = self.record.rows.iter().filter_map(|row| {
-            row.submissions.iter().find_map(|submission| {
-                let landing = submission.landing.filter(|landing| landing.is_in_body)?;
-                Some((u64::from(landing.position.height), submission.size_bytes))
-            })
-        });
-        let body_sizes = body_transactions.into_grouping_map().sum();
+        let body_sizes = sum_body_bytes(self.record, |_, _| true);
         let describe_block = |ChainBlock { point, .. }: &ChainBlock| BlockFigures {
             forged_s: convert_to_load_time_s(self.plan.get_slot_start_ms(point.slot)),
-            body_bytes: body_sizes.get(&point.height).copied().unwrap_or(0),
+            body_bytes: body_sizes[point.height as usize - 1],
             adoption_ms: self.compute_adoption_delay_ms(point),
             is_honest: self.is_honest_block(point),
         };

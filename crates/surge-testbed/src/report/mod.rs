@@ -29,7 +29,7 @@ use crate::{
     network::NetworkPlan,
     record::{Mode, RunRecord, Violation},
 };
-pub use chain::{BlockFigures, ChainFigures, FaultFigures};
+pub use chain::{BlockFigures, BodyFigures, ChainFigures, FaultFigures};
 pub use expectations::Expectations;
 pub use load::{LoadFigures, LoadInterval};
 pub use periods::{Period, PeriodFigures};

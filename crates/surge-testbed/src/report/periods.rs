@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ChainFigures, Percentiles, TradeFigures, statistics::convert_to_load_time_s};
+use super::{
+    BodyFigures, ChainFigures, Percentiles, TradeFigures, statistics::convert_to_load_time_s,
+};
 use crate::{
     client::Timeline,
     network::NetworkPlan,
@@ -34,6 +36,8 @@ pub struct PeriodFigures {
     pub confirmation_latency_s: Percentiles,
     pub delta_s: Percentiles,
     pub block_rate_times_delta: Option<f64>,
+    #[serde(flatten)]
+    pub bodies: BodyFigures,
     #[serde(flatten)]
     pub trades: TradeFigures,
 }
@@ -67,6 +71,7 @@ impl PeriodFigures {
                 .collect(),
             delta_s,
             block_rate_times_delta: super::chain::multiply_by_block_rate(plan, delta_s),
+            bodies: BodyFigures::from_blocks(plan, &chain.blocks, &times_s),
             trades: TradeFigures::new(record, timeline, is_selected),
         }
     }

@@ -21,6 +21,8 @@ pub struct TradeFigures {
     pub order_count: usize,
     pub cancelled_order_count: usize,
     pub missed_order_count: usize,
+    /// Orders that a node admitted, in any revision, and that no landed row spends.
+    pub unsettled_order_count: usize,
     /// Rows that lost their race. No other count or latency includes them.
     pub superseded_settlement_count: usize,
     pub superseded_cancellation_count: usize,
@@ -85,6 +87,12 @@ impl TradeFigures {
             missed_order_count: settlement_times
                 .iter()
                 .filter(|time| time.is_none())
+                .count(),
+            unsettled_order_count: iter_indexed(RowKind::Order)
+                .filter(|&(index, order)| {
+                    !was_revision_refused(order, order.get_revision())
+                        && history.get_landed_spender(index).is_none()
+                })
                 .count(),
             superseded_settlement_count: count_superseded(RowKind::Settle),
             superseded_cancellation_count: count_superseded(RowKind::Cancel),

@@ -144,6 +144,7 @@ impl Scenario {
         let mut scenario: Self = toml::from_str(text)?;
         override_settings(&mut scenario);
         scenario.network.assign_relays()?;
+        scenario.expect.resolve_periods(&scenario.periods)?;
         scenario.validate()?;
         Ok(scenario)
     }

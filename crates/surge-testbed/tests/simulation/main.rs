@@ -9,6 +9,7 @@ mod faults;
 mod fee_war;
 mod known_issues;
 mod regressions;
+mod report;
 mod run;
 mod scale_failures;
 mod slow_hosts;

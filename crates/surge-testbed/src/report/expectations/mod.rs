@@ -1,13 +1,15 @@
 //! The `[expect]` table of a scenario: thresholds on the report, and on selections of the rows.
 
+mod blocks;
 mod rates;
 mod rows;
 
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use serde::Deserialize;
 
-use self::{rates::RateExpectation, rows::RowExpectations};
-use super::Report;
+use self::{blocks::BlockExpectations, rates::RateExpectation, rows::RowExpectations};
+use super::{Period, Report};
 use crate::{
     client::Timeline,
     network::NetworkPlan,
@@ -54,6 +56,8 @@ macro_rules! define_expectations {
             pub rows: Vec<RowExpectations>,
             #[serde(default)]
             pub rates: Vec<RateExpectation>,
+            #[serde(default)]
+            pub blocks: Vec<BlockExpectations>,
         }
 
         impl Expectations {
@@ -76,6 +80,7 @@ define_expectations! { |report|
     max_settlement_excess_s, "the p99 time from an order to its settlement, beyond that of payments,": report.trades.compute_excess_s(report.trades.order_to_settlement_s),
     max_liquidation_excess_s, "the p99 time from a price to its liquidation, beyond that of payments,": report.trades.compute_excess_s(report.trades.price_to_liquidation_s),
     max_missed_order_count, "the number of orders that were neither settled nor cancelled": report.trades.missed_order_count as f64,
+    max_unsettled_order_count, "the number of admitted orders that were neither settled nor cancelled": report.trades.unsettled_order_count as f64,
     min_landed_early_cancellation_fraction, "the share of early cancellations that landed": report.trades.landed_early_cancellation_fraction,
     min_landed_liquidation_fraction, "the share of liquidations that landed": report.trades.landed_liquidation_fraction,
     max_answer_latency_p50_s, "the median response time of a submission": report.load.answer_latency_s.p50,
@@ -107,6 +112,35 @@ define_expectations! { |report|
 }
 
 impl Expectations {
+    /// Gives each table that names one of `periods` the times and the filter of that period.
+    pub(crate) fn resolve_periods(&mut self, periods: &[Period]) -> Result<()> {
+        let resolve_period = |name: &Option<String>, start_s: &mut f64, end_s: &mut Option<f64>| {
+            let Some(name) = name else {
+                return Ok(false);
+            };
+            ensure!(
+                *start_s == 0.0 && end_s.is_none(),
+                "a table of expect has the period {name:?}, so it must have no start_s or end_s"
+            );
+            let period = (periods.iter().find(|period| period.name == *name)).with_context(|| {
+                format!("a table of expect has the period {name:?}, but no [[periods]] table has that name")
+            })?;
+            (*start_s, *end_s) = (period.start_s, Some(period.end_s));
+            Ok(period.honest_nodes_only)
+        };
+        for rows in &mut self.rows {
+            rows.honest_nodes_only |=
+                resolve_period(&rows.period, &mut rows.start_s, &mut rows.end_s)?;
+        }
+        for rate in &mut self.rates {
+            resolve_period(&rate.period, &mut rate.start_s, &mut rate.end_s)?;
+        }
+        for blocks in &mut self.blocks {
+            resolve_period(&blocks.period, &mut blocks.start_s, &mut blocks.end_s)?;
+        }
+        Ok(())
+    }
+
     /// Returns one sentence per missed threshold.
     pub(super) fn list_misses(
         &self,
@@ -141,6 +175,12 @@ impl Expectations {
         for (index, rate) in self.rates.iter().enumerate() {
             let rate_misses = rate.list_misses(plan, record).into_iter();
             misses.extend(rate_misses.map(|miss| format!("rates[{index}] {miss}")));
+        }
+        for (index, blocks) in self.blocks.iter().enumerate() {
+            let block_misses = blocks
+                .list_misses(plan, record, &report.chain.blocks)
+                .into_iter();
+            misses.extend(block_misses.map(|miss| format!("blocks[{index}] {miss}")));
         }
         misses
     }

@@ -18,6 +18,8 @@ const DEFAULT_WINDOW_S: u32 = 60;
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RateExpectation {
+    /// The name of a `[[periods]]` table that sets `start_s` and `end_s`.
+    pub period: Option<String>,
     #[serde(default)]
     pub start_s: f64,
     /// Default: the end of the load.

@@ -9,7 +9,7 @@ use super::{Threshold, list_thresholds};
 use crate::{
     client::{TARGET_LATENCY_MS, Timeline, was_revision_refused},
     network::NetworkPlan,
-    record::{RowRecord, RunRecord},
+    record::{RowRecord, RunRecord, RunTime},
     report::{
         Percentiles,
         load::is_healthy_row,
@@ -23,12 +23,17 @@ use crate::{
 #[serde(deny_unknown_fields, default)]
 pub struct RowExpectations {
     pub kinds: Option<Vec<RowKind>>,
+    /// The name of a `[[periods]]` table that sets `start_s`, `end_s` and `honest_nodes_only`.
+    pub period: Option<String>,
     /// Bounds on the scheduled time, from the start of the load.
     pub start_s: f64,
     pub end_s: Option<f64>,
     pub admitted_only: bool,
     pub healthy_nodes_only: bool,
     pub honest_nodes_only: bool,
+    /// Whether the row descends from one that was scheduled before `start_s`, and had not landed
+    /// at the row's own scheduled time.
+    pub has_backlog_ancestor: Option<bool>,
     /// Lower bound on the fee of a row's first revision.
     pub min_fee_multiplier: Option<f64>,
     /// Selects this share of each window's rows by their last fee, and all ties.
@@ -39,6 +44,7 @@ pub struct RowExpectations {
     pub window_s: Option<NonZeroU32>,
     pub max_latency_p50_s: Option<f64>,
     pub max_latency_p99_s: Option<f64>,
+    pub max_latency_max_s: Option<f64>,
     pub max_confirmation_latency_p99_s: Option<f64>,
     pub max_refused_count: Option<f64>,
     pub max_missed_count: Option<f64>,
@@ -61,11 +67,17 @@ impl RowExpectations {
         record: &RunRecord,
         timeline: &Timeline,
     ) -> Vec<String> {
-        let mut rows = record
-            .iter_counted_rows()
-            .filter(|row| self.is_selected(&plan.workload, record, row))
+        let backlog_ends_ms = list_backlog_ends_ms(plan, record, self.start_s);
+        let mut rows = (record.rows.iter().zip(backlog_ends_ms))
+            .filter(|&(row, backlog_end_ms)| {
+                (self.has_backlog_ancestor)
+                    .is_none_or(|expected| expected == (backlog_end_ms > row.scheduled_ms))
+            })
+            .map(|(row, _)| row)
+            .filter(|row| !row.is_superseded && self.is_selected(&plan.workload, record, row))
             .peekable();
-        if rows.peek().is_none() {
+        // A network that has drained its backlog has no such row.
+        if rows.peek().is_none() && self.has_backlog_ancestor != Some(true) {
             return vec!["selects no row".into()];
         }
         let window_s = f64::from(self.window_s.map_or(u32::MAX, u32::from));
@@ -161,6 +173,7 @@ impl RowExpectations {
         let thresholds = list_thresholds! { self;
             max_latency_p50_s, "the median latency": latency_s.p50,
             max_latency_p99_s, "the p99 latency": latency_s.p99,
+            max_latency_max_s, "the longest latency": latency_s.max,
             max_confirmation_latency_p99_s, "the p99 time to confirmation": confirmation_latency_s.p99,
             max_refused_count, "the number of refused transactions": refused_count as f64,
             max_missed_count, "the number of misses": (rows.len() - landed_count) as f64,
@@ -174,4 +187,26 @@ impl RowExpectations {
             .filter_map(|threshold| threshold.describe_miss(landed_count, rows.len()))
             .collect()
     }
+}
+
+/// Returns, for each row, when the last of its ancestors from before `start_s` was forged into a
+/// winning block: 0 without such an ancestor, and `RunTime::MAX` if one never landed.
+fn list_backlog_ends_ms(plan: &NetworkPlan, record: &RunRecord, start_s: f64) -> Vec<RunTime> {
+    let mut ends_ms: Vec<RunTime> = Vec::with_capacity(record.rows.len());
+    for row in &record.rows {
+        let get_end_ms = |&index: &u32| {
+            let parent = record.rows.get(index as usize)?;
+            if convert_to_load_time_s(parent.scheduled_ms) >= start_s {
+                return ends_ms.get(index as usize).copied();
+            }
+            let block = (parent.find_landing())
+                .and_then(|landing| record.chain.get(landing.position.height as usize - 1));
+            Some(block.map_or(RunTime::MAX, |block| {
+                plan.get_slot_start_ms(block.point.slot)
+            }))
+        };
+        let end_ms = row.effects.parent_rows.iter().filter_map(get_end_ms).max();
+        ends_ms.push(end_ms.unwrap_or(0));
+    }
+    ends_ms
 }
