@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use axum::http::{HeaderMap, Uri, uri::Authority};
 
 /// The routes that a page on another origin may read. The others describe the node itself.
-const PUBLIC_PREFIXES: [&str; 13] = [
+const PUBLIC_PREFIXES: [&str; 14] = [
     "/api/",
     "/openapi.json",
     "/v1/accounts",
@@ -18,6 +18,7 @@ const PUBLIC_PREFIXES: [&str; 13] = [
     "/v1/parameters",
     "/v1/pools/",
     "/v1/status",
+    "/v1/timing",
     "/v1/transactions",
 ];
 /// Nobody can register a name under these in the public DNS.

@@ -561,3 +561,17 @@ impl BlockObjects {
         })
     }
 }
+
+/// The block rate, the delay bounds and the deadlines.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TimingReport {
+    /// Those of the current epoch.
+    #[schema(value_type = Object)]
+    pub current: surge_consensus::Timing,
+    /// Those of the next epoch, or `null` until the current one has a block.
+    #[schema(value_type = Option<Object>)]
+    pub next: Option<surge_consensus::Timing>,
+    /// The constants against which a proposal to change them is checked.
+    #[schema(value_type = Object)]
+    pub constraints: surge_consensus::TimingConstraints,
+}

@@ -6,7 +6,7 @@ use surge_ledger::Slot;
 
 use crate::{
     Anchor, AnnouncementId, BlockHash, Certificate, ChainConfig, ChainRule, EbData, EbError,
-    EbHash, Header, KesError, Parameters, PoolKeys,
+    EbHash, KesError, Parameters, PoolKeys,
 };
 
 /// Names an endorser block and declares its sizes, so that a node can budget the download.
@@ -143,7 +143,7 @@ impl Announcement {
     /// Returns what votes sign.
     ///
     /// For index 0 this is the anchor's hash, which does not authenticate the other fields of
-    /// `self`: compare them with [`Header::announcement`].
+    /// `self`: compare them with [`Header::announcement`](crate::Header::announcement).
     pub fn id(&self) -> AnnouncementId {
         AnnouncementId(match self.index {
             0 => self.anchor.0,
@@ -188,7 +188,7 @@ impl FollowUp {
     pub fn sign(
         config: &ChainConfig,
         announcement: Announcement,
-        anchor: &Header,
+        anchor: &Anchor,
         keys: &mut PoolKeys,
     ) -> Result<Self, FollowUpError> {
         let (slot, digest) = prepare_signature(config, &announcement, anchor)?;
@@ -203,7 +203,7 @@ impl FollowUp {
     pub fn verify(&self, config: &ChainConfig, anchor: &Anchor) -> Result<(), FollowUpError> {
         let proposal = &self.announcement().proposal;
         proposal.check_fields(config, &anchor.context.parameters)?;
-        let (slot, digest) = prepare_signature(config, self.announcement(), &anchor.header)?;
+        let (slot, digest) = prepare_signature(config, self.announcement(), anchor)?;
         let certificate = &anchor.header.operational_certificate;
         Ok(certificate.verify_kes_signature(config, slot, &digest, &self.0.signature)?)
     }
@@ -218,19 +218,19 @@ impl FollowUp {
 fn prepare_signature(
     config: &ChainConfig,
     announcement: &Announcement,
-    anchor: &Header,
+    anchor: &Anchor,
 ) -> Result<(Slot, Hash32), FollowUpError> {
     ensure!(
         config.chain_rule == ChainRule::Pipelined,
         FollowUpError::NotPermitted
     );
     ensure!(announcement.index > 0, FollowUpError::ZeroIndex);
-    let (actual, expected) = (announcement.anchor, anchor.hash());
+    let (actual, expected) = (announcement.anchor, anchor.header.hash());
     ensure!(
         actual == expected,
         FollowUpError::Anchor { actual, expected }
     );
-    let slot = config.get_announcement_slot(anchor.slot, announcement.index);
+    let slot = anchor.get_announcement_slot(config, announcement.index);
     let digest = config.compute_signing_digest("surge/follow-up", announcement.id().as_ref());
     Ok((slot, digest))
 }

@@ -1,4 +1,4 @@
-//! The constants of one chain, and conversions between time, slots, epochs and rounds.
+//! The constants of one chain, and conversions between time, slots and epochs.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use surge_crypto::Hash32;
 use surge_ledger::{BatchContext, Epoch, Lane, Slot, SlotSchedule, TransactionId};
 
 use crate::{
-    ChainRule, ConsensusParameters, EbProposal, Height, LaneTiming, Parameters, Round, Timestamp,
+    AppliedBlock, ChainRule, EbProposal, Height, Parameters, Timestamp, Timing, TimingConstraints,
 };
 
 /// Mean block intervals for which an endorser block stays committable after its vote deadline.
@@ -15,6 +15,34 @@ use crate::{
 const TTL_MARGIN_BLOCK_COUNT: u64 = 12;
 /// A block may commit the announcements of this many mean block intervals.
 const COMMIT_BACKLOG_BLOCK_COUNT: u64 = 8;
+
+/// The fields of [`ConsensusParameters`](crate::ConsensusParameters) that never change.
+#[derive(Clone, Copy, Debug)]
+pub struct ConsensusConstants {
+    /// Duration of one slot. TTLs and scripts depend on it.
+    pub slot_length_ms: u64,
+    /// Slots per epoch.
+    pub epoch_length_slots: u64,
+    /// Maximum number of committee seats.
+    pub committee_size: u16,
+    /// Slots between two evolutions of a KES key.
+    pub kes_period_slots: u64,
+    /// Whether `security_parameter` may be too low for settlement by depth.
+    pub allow_weak_settlement: bool,
+}
+
+/// The fields of [`LaneTiming`](crate::LaneTiming) that never change. Pruning and the finality of
+/// expiries depend on them.
+#[derive(Clone, Copy, Debug)]
+pub struct LaneConstants {
+    /// Minimum age of an announcement that a block commits, unless execution is deferred. No vote
+    /// deadline is later.
+    pub min_commit_age_ms: u64,
+    /// Maximum time from an announcement's slot to the slot of the block that commits it.
+    pub max_commit_age_ms: u64,
+    /// Time from a bundle's slot during which an endorser block may reference it.
+    pub bundle_lifetime_ms: u64,
+}
 
 /// Everything about a chain that no block changes. `Genesis::build` validates and creates it.
 ///
@@ -27,10 +55,12 @@ pub struct ChainConfig {
     pub start_time: Timestamp,
     /// Selects the commit rules.
     pub chain_rule: ChainRule,
-    /// Parameters of Praos, the committee and checkpoints.
-    pub consensus: ConsensusParameters,
-    /// Deadlines of the endorser block lane.
-    pub lane: LaneTiming,
+    /// The lengths of slots, epochs and the committee.
+    pub consensus: ConsensusConstants,
+    /// The lifetimes of the endorser block lane's data.
+    pub lane: LaneConstants,
+    /// The timing at genesis. [`Self::get_timing`] returns that of any epoch.
+    pub initial_timing: Timing,
     /// The ids in the references of the genesis outputs, in ascending order.
     pub(crate) genesis_transaction_ids: Arc<[TransactionId]>,
     /// The parameters at genesis. Those in force at any later time are in its `EpochContext`.
@@ -68,31 +98,48 @@ impl ChainConfig {
         duration_ms.div_ceil(self.consensus.slot_length_ms)
     }
 
-    /// Returns the checkpoint round that contains `time`, or 0 before the chain starts.
-    pub fn get_round(&self, time: Timestamp) -> Round {
-        count_periods(
-            self.count_elapsed_ms(time),
-            self.consensus.checkpoint_round_ms,
-        )
+    /// Returns the timing of an epoch that has `parameters`.
+    pub fn get_timing(&self, parameters: &Parameters) -> Timing {
+        parameters.timing.unwrap_or(self.initial_timing)
     }
 
-    /// Returns whether the block at `height` has the confirmation depth under `tip_height`. The
-    /// genesis block always has it.
-    pub fn is_deep(&self, height: Height, tip_height: Height) -> bool {
-        height <= tip_height.saturating_sub(self.consensus.confirmation_depth)
+    /// Returns the timing of the epoch of `block`.
+    pub fn get_block_timing(&self, block: &AppliedBlock) -> Timing {
+        self.get_timing(&block.praos.context().parameters)
     }
 
-    /// Returns the time at which `round` begins.
-    pub fn get_round_start(&self, round: Round) -> Timestamp {
-        let elapsed_ms = round.saturating_mul(self.consensus.checkpoint_round_ms);
-        self.start_time
-            .saturating_add(Duration::from_millis(elapsed_ms))
+    /// Returns the constants against which a change of the timing is checked.
+    pub fn get_timing_constraints(&self) -> TimingConstraints {
+        TimingConstraints {
+            chain_rule: self.chain_rule,
+            slot_length_ms: self.consensus.slot_length_ms,
+            epoch_length_slots: self.consensus.epoch_length_slots,
+            min_commit_age_ms: self.lane.min_commit_age_ms,
+            allow_weak_settlement: self.consensus.allow_weak_settlement,
+            initial_timing: self.initial_timing,
+        }
     }
 
-    /// Returns the slot of announcement `index` of the block at `anchor_slot`.
-    pub fn get_announcement_slot(&self, anchor_slot: Slot, index: u16) -> Slot {
-        let interval_slots = self.count_slots(self.lane.follow_up_interval_ms);
-        anchor_slot.saturating_add(interval_slots.saturating_mul(index.into()))
+    /// Returns whether `block` has its epoch's confirmation depth under `tip_height`. The genesis
+    /// block always has it.
+    pub fn is_deep(&self, block: &AppliedBlock, tip_height: Height) -> bool {
+        block.height <= tip_height.saturating_sub(self.get_block_timing(block).confirmation_depth)
+    }
+
+    /// Returns the slot of announcement `index` of a block at `anchor_slot` that has `parameters`.
+    pub fn get_announcement_slot(
+        &self,
+        parameters: &Parameters,
+        anchor_slot: Slot,
+        index: u16,
+    ) -> Slot {
+        let offset_slots = (self.get_follow_up_slots(parameters)).saturating_mul(index.into());
+        anchor_slot.saturating_add(offset_slots)
+    }
+
+    /// Returns the slots between consecutive announcement indexes of an anchor that has `parameters`.
+    pub fn get_follow_up_slots(&self, parameters: &Parameters) -> u64 {
+        self.count_slots(self.get_timing(parameters).follow_up_interval_ms)
     }
 
     /// Returns whether a block under `parameters` is adopted before it is executed.
@@ -106,9 +153,10 @@ impl ChainConfig {
         if !parameters.rules().has_eb_validity_bounds {
             return slot.saturating_add(1);
         }
+        let timing = self.get_timing(parameters);
         let margin_slots = TTL_MARGIN_BLOCK_COUNT
-            .saturating_mul(self.consensus.slots_per_block)
-            .saturating_add(self.count_slots(self.lane.vote_deadline_ms));
+            .saturating_mul(timing.slots_per_block)
+            .saturating_add(self.count_slots(timing.vote_deadline_ms));
         let window_slots = self
             .count_slots(self.lane.max_commit_age_ms)
             .saturating_add(1);
@@ -120,14 +168,14 @@ impl ChainConfig {
     pub fn is_wait_from_receipt(&self, parameters: &Parameters) -> bool {
         self.chain_rule == ChainRule::Pipelined
             && parameters.rules().has_wait_from_receipt
-            && self.get_delta_ms() <= self.lane.header_diffusion_ms
+            && self.get_delta_ms(parameters) <= self.get_timing(parameters).header_diffusion_ms
     }
 
     /// Returns the least age at which a pool votes for an announcement whose anchor has `parameters`.
     pub fn get_min_vote_age_ms(&self, parameters: &Parameters) -> u64 {
         match self.is_wait_from_receipt(parameters) {
-            true => self.get_delta_ms().saturating_mul(2),
-            false => self.lane.get_equivocation_wait_ms(),
+            true => self.get_delta_ms(parameters).saturating_mul(2),
+            false => self.get_timing(parameters).get_equivocation_wait_ms(),
         }
     }
 
@@ -150,9 +198,9 @@ impl ChainConfig {
         if !parameters.rules().has_deferred_execution {
             return u64::MAX;
         }
-        let interval_slots = self.count_slots(self.lane.follow_up_interval_ms);
+        let block_slots = self.get_timing(parameters).slots_per_block;
         COMMIT_BACKLOG_BLOCK_COUNT
-            .saturating_mul(self.consensus.slots_per_block.div_ceil(interval_slots))
+            .saturating_mul(block_slots.div_ceil(self.get_follow_up_slots(parameters)))
     }
 
     /// Returns the context of transactions that apply at `slot` under the `parameters` of `epoch`.
@@ -187,16 +235,16 @@ impl ChainConfig {
         Hash32::digest_parts(domain, &[self.genesis_hash.as_ref(), content])
     }
 
-    fn get_delta_ms(&self) -> u64 {
-        (self.consensus.delta_slots).saturating_mul(self.consensus.slot_length_ms)
+    fn get_delta_ms(&self, parameters: &Parameters) -> u64 {
+        (self.get_timing(parameters).delta_slots).saturating_mul(self.consensus.slot_length_ms)
     }
 
-    fn count_elapsed_ms(&self, time: Timestamp) -> u64 {
+    pub(crate) fn count_elapsed_ms(&self, time: Timestamp) -> u64 {
         time.0.saturating_sub(self.start_time.0) / 1_000
     }
 }
 
 /// Returns the number of whole periods in `elapsed`. A valid genesis has no `period` of zero.
-fn count_periods(elapsed: u64, period: u64) -> u64 {
+pub(crate) fn count_periods(elapsed: u64, period: u64) -> u64 {
     elapsed.checked_div(period).unwrap_or(0)
 }

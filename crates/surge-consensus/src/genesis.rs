@@ -8,17 +8,19 @@ use serde::{Deserialize, Serialize};
 use surge_crypto::Hash32;
 use surge_ledger::{Coin, LedgerGenesis, LedgerState, ProtocolVersion};
 
+use crate::parameter_update::TIMING_PREFIX;
 use crate::parameters::{get_default_body_bytes, get_default_budget_rate};
 use crate::stake::ValidatorSet;
 use crate::{
-    AppliedBlock, ChainConfig, ChainRule, Committee, ConsensusParameters, LaneTiming,
-    MAX_BODY_BYTES, MAX_BUNDLE_BYTES, Parameters, PraosState, Timestamp,
+    AppliedBlock, ChainConfig, ChainRule, Committee, ConsensusConstants, ConsensusParameters,
+    LaneConstants, LaneTiming, MAX_BODY_BYTES, MAX_BUNDLE_BYTES, Parameters, PraosState, Timestamp,
+    Timing,
 };
 
 /// Version of the genesis format.
 pub const GENESIS_VERSION: u32 = 1;
 /// Upper bound of durations and counts, low enough that a product of two cannot overflow.
-const MAX_PARAMETER: u64 = 1 << 30;
+pub(crate) const MAX_PARAMETER: u64 = 1 << 30;
 /// The year 5138. A larger value is a time in milliseconds.
 const MAX_START_TIME_S: u64 = 100_000_000_000;
 /// A lower work limit could exclude the transactions that raise it again.
@@ -36,7 +38,7 @@ pub enum GenesisError {
     Version(u32),
     #[error("`{name}` is {actual}; it must be from {minimum} to {maximum}")]
     OutOfRange {
-        name: &'static str,
+        name: String,
         actual: u64,
         minimum: u64,
         maximum: u64,
@@ -53,6 +55,18 @@ pub enum GenesisError {
         actual: u64,
         minimum: u64,
     },
+    #[error("`parameters.timing` must be absent; set the timing in `consensus` and `lane`")]
+    TimingPresence,
+    #[error("`min_gap_slots` must be 1, except under chain rule pipelined from protocol version 5")]
+    GapNotPermitted,
+    #[error(
+        "`security_parameter` is {actual}; settlement by depth needs at least {minimum} blocks. A test network's genesis may set `consensus.allow_weak_settlement`"
+    )]
+    WeakSettlement { actual: u64, minimum: u64 },
+    #[error(
+        "`timing.checkpoint_round_ms` is {actual}; it must be a multiple of `slot_length_ms`, {slot_length_ms}"
+    )]
+    FractionalRound { actual: u64, slot_length_ms: u64 },
     #[error("no pool has stake")]
     NoStake,
     #[error(
@@ -111,6 +125,23 @@ impl Genesis {
         self.parameters.budget_rate_bytes_s = get_default_budget_rate(self.chain_rule, version);
     }
 
+    /// Returns the timing of epoch 0.
+    pub fn get_timing(&self) -> Timing {
+        let (consensus, lane) = (&self.consensus, &self.lane);
+        Timing {
+            slots_per_block: consensus.slots_per_block,
+            min_gap_slots: consensus.min_gap_slots,
+            delta_slots: consensus.delta_slots,
+            confirmation_depth: consensus.confirmation_depth,
+            security_parameter: consensus.security_parameter,
+            checkpoint_round_ms: consensus.checkpoint_round_ms,
+            header_diffusion_ms: lane.header_diffusion_ms,
+            vote_deadline_ms: lane.vote_deadline_ms,
+            follow_up_interval_ms: lane.follow_up_interval_ms,
+            round_series: 0,
+        }
+    }
+
     /// Validates the genesis, and returns the chain's constants and its block of height 0.
     pub fn build(&self) -> Result<(Arc<ChainConfig>, Arc<AppliedBlock>), GenesisError> {
         let config = self.build_config()?;
@@ -160,8 +191,7 @@ impl Genesis {
         } = self;
         ensure!(*version == GENESIS_VERSION, GenesisError::Version(*version));
         check_range("start_time_s", *start_time_s, 0..=MAX_START_TIME_S)?;
-        check_consensus(consensus)?;
-        check_lane(lane)?;
+        check_constants(consensus, lane)?;
         check_parameters(parameters)?;
         check_transaction_work(parameters)?;
         ledger.check_funds()?;
@@ -175,22 +205,35 @@ impl Genesis {
             parameters,
             ledger,
         );
-        Ok(Arc::new(ChainConfig {
+        let config = ChainConfig {
             genesis_hash: Hash32::digest_parts(
                 "surge/genesis",
                 &[&serde_json::to_vec(&hashed_fields)?],
             ),
             start_time: Timestamp::from_secs(*start_time_s),
             chain_rule: *chain_rule,
-            consensus: consensus.clone(),
-            lane: lane.clone(),
+            consensus: ConsensusConstants {
+                slot_length_ms: consensus.slot_length_ms,
+                epoch_length_slots: consensus.epoch_length_slots,
+                committee_size: consensus.committee_size,
+                kes_period_slots: consensus.kes_period_slots,
+                allow_weak_settlement: consensus.allow_weak_settlement,
+            },
+            lane: LaneConstants {
+                min_commit_age_ms: lane.min_commit_age_ms,
+                max_commit_age_ms: lane.max_commit_age_ms,
+                bundle_lifetime_ms: lane.bundle_lifetime_ms,
+            },
+            initial_timing: self.get_timing(),
             genesis_transaction_ids: transaction_ids.into_iter().collect(),
             initial_parameters: Arc::new(parameters.clone()),
-        }))
+        };
+        check_initial_timing(&config)?;
+        Ok(Arc::new(config))
     }
 }
 
-fn check_range(
+pub(crate) fn check_range(
     name: &'static str,
     actual: u64,
     range: RangeInclusive<u64>,
@@ -199,7 +242,7 @@ fn check_range(
     ensure!(
         range.contains(&actual),
         GenesisError::OutOfRange {
-            name,
+            name: name.into(),
             actual,
             minimum,
             maximum
@@ -211,36 +254,45 @@ fn check_range(
 /// Checks a field against a range, or against a minimum, and names the field in the error.
 macro_rules! check_field {
     ($field:expr, at least $minimum:expr) => {
-        check_field!($field, $minimum..=MAX_PARAMETER)
+        check_field!($field, $minimum..=$crate::genesis::MAX_PARAMETER)
     };
     ($field:expr, $range:expr) => {
-        check_range(stringify!($field), u64::from($field), $range)?
+        $crate::genesis::check_range(stringify!($field), u64::from($field), $range)?
     };
 }
+pub(crate) use check_field;
 
-fn check_consensus(consensus: &ConsensusParameters) -> Result<(), GenesisError> {
+fn check_constants(consensus: &ConsensusParameters, lane: &LaneTiming) -> Result<(), GenesisError> {
     check_field!(consensus.slot_length_ms, at least 1);
-    check_field!(consensus.delta_slots, at least 1);
-    // Praos's security needs block rate × Δ to be at most Cardano's 0.25.
-    check_field!(consensus.slots_per_block, at least consensus.delta_slots.saturating_mul(4));
-    check_field!(consensus.security_parameter, at least 1);
-    check_field!(
-        consensus.confirmation_depth,
-        1..=consensus.security_parameter
-    );
-    check_field!(consensus.checkpoint_round_ms, at least consensus.slot_length_ms);
     check_field!(consensus.epoch_length_slots, at least 1);
-    let (actual, minimum) = (
-        consensus.epoch_length_slots,
-        consensus.compute_min_epoch_slots(),
-    );
-    ensure!(
-        actual >= minimum,
-        GenesisError::EpochTooShort { actual, minimum }
-    );
     check_field!(consensus.committee_size, 1..=u16::MAX.into());
     check_field!(consensus.kes_period_slots, at least 1);
+    check_field!(lane.min_commit_age_ms, at least lane.vote_deadline_ms);
+    check_field!(lane.max_commit_age_ms, at least lane.min_commit_age_ms);
+    check_field!(lane.bundle_lifetime_ms, at least 1);
     Ok(())
+}
+
+/// Checks the timing of epoch 0. An error names the field as the genesis file does.
+fn check_initial_timing(config: &ChainConfig) -> Result<(), GenesisError> {
+    let (constraints, timing) = (config.get_timing_constraints(), &config.initial_timing);
+    let parameters = &config.initial_parameters;
+    ensure!(parameters.timing.is_none(), GenesisError::TimingPresence);
+    let mut result = constraints.check_timing(timing);
+    if let Err(GenesisError::OutOfRange { name, .. }) = &mut result {
+        let field = name.trim_start_matches(TIMING_PREFIX);
+        let is_in_lane = serde_json::to_value(LaneTiming::new(config.chain_rule))?
+            .get(field)
+            .is_some();
+        *name = format!("{}.{field}", if is_in_lane { "lane" } else { "consensus" });
+    }
+    result?;
+    // Chains that an earlier release started must continue, whatever their depth.
+    if !parameters.rules().has_endorsed_timing {
+        ensure!(!timing.has_gap(), GenesisError::GapNotPermitted);
+        return Ok(());
+    }
+    constraints.check_settlement(timing)
 }
 
 /// Checkpoints cannot pass over an epoch, so a first committee without a quorum confirms nothing.
@@ -257,17 +309,6 @@ fn check_committee(committee: &Committee) -> Result<(), GenesisError> {
             quorum_stake
         }
     );
-    Ok(())
-}
-
-fn check_lane(lane: &LaneTiming) -> Result<(), GenesisError> {
-    check_field!(lane.header_diffusion_ms, at least 1);
-    // Voting begins only after the equivocation detection period.
-    check_field!(lane.vote_deadline_ms, at least lane.get_equivocation_wait_ms().saturating_add(1));
-    check_field!(lane.min_commit_age_ms, at least lane.vote_deadline_ms);
-    check_field!(lane.max_commit_age_ms, at least lane.min_commit_age_ms);
-    check_field!(lane.follow_up_interval_ms, at least 1);
-    check_field!(lane.bundle_lifetime_ms, at least 1);
     Ok(())
 }
 

@@ -63,8 +63,11 @@ mod operational_certificate;
 mod parameter_update;
 mod parameters;
 mod praos;
+mod round;
 mod stake;
+mod stake_bound;
 mod time;
+mod timing;
 mod vote;
 
 pub use announcement::{
@@ -87,7 +90,7 @@ pub use checkpoint::{
     NOMINEE_WEIGHT,
 };
 pub use committee::{Committee, Seat};
-pub use config::ChainConfig;
+pub use config::{ChainConfig, ConsensusConstants, LaneConstants};
 pub use endorser_block::{EbData, EbError, EbWriteSet, ValidatedEb, validate_endorser_block};
 pub use format::FormatError;
 pub use genesis::{GENESIS_VERSION, Genesis, GenesisError};
@@ -96,11 +99,14 @@ pub use ids::{AnnouncementId, BlockHash, BundleHash, EbHash, Height, Round, Seat
 pub use keys::{GeneratedPool, KEY_FILE_VERSION, NodeKeys, PoolKeys, generate_pool};
 pub use manifest::{MAX_MANIFEST_BYTES, Manifest, ManifestEntry};
 pub use operational_certificate::{KesError, OperationalCertificate};
-pub use parameter_update::ProposalError;
+pub use parameter_update::{ProposalError, TIMING_PREFIX};
 pub use parameters::{ChainRule, ConsensusParameters, LaneTiming, Parameters, WorkLimits};
 pub use praos::{
-    HeaderError, LeaderProof, PraosState, evaluate_leadership, is_preferred, verify_issuer,
+    HeaderError, LeaderProof, PraosState, evaluate_leadership, is_preferred, is_tie_open,
+    verify_issuer,
 };
 pub use stake::{EpochContext, StakeDistribution, StakeSnapshot};
+pub use stake_bound::{BlockDelays, compute_stake_bound};
 pub use time::Timestamp;
+pub use timing::{PRAOS_GAP_SLOTS, Timing, TimingConstraints};
 pub use vote::{Certificate, CertificateError, Vote, VoteSubject, verify_votes};

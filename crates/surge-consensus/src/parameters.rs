@@ -8,6 +8,9 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use surge_ledger::{LedgerParameters, ProtocolVersion, Rules, Work};
 
+use crate::timing::{MIN_SLOTS_PER_ELECTION, compute_min_depth};
+use crate::{PRAOS_GAP_SLOTS, Timing};
+
 /// Selects which endorser blocks a ranking block may commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -33,14 +36,18 @@ impl FromStr for ChainRule {
     }
 }
 
-/// Parameters of Praos, the committee and checkpoints. They are fixed at genesis.
+/// Parameters of Praos, the committee and checkpoints at genesis. Those that [`Timing`] also has
+/// can change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ConsensusParameters {
     /// Duration of one slot.
     pub slot_length_ms: u64,
-    /// Mean number of slots between ranking blocks: the inverse of Praos's coefficient f.
+    /// Mean number of slots between ranking blocks, including the gap.
     pub slots_per_block: u64,
+    /// Minimum of a header's slot minus its parent's slot.
+    #[serde(default = "get_praos_gap", skip_serializing_if = "is_praos_gap")]
+    pub min_gap_slots: u64,
     /// Slots per epoch.
     pub epoch_length_slots: u64,
     /// Praos's common-prefix parameter, in blocks. It sets the nonce stability window.
@@ -55,28 +62,45 @@ pub struct ConsensusParameters {
     pub delta_slots: u64,
     /// Slots between two evolutions of a KES key.
     pub kes_period_slots: u64,
+    /// Permits a `security_parameter` that is too low for settlement by depth, so that a test network
+    /// reaches the end of a cool-down in minutes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_weak_settlement: bool,
+}
+
+fn get_praos_gap() -> u64 {
+    PRAOS_GAP_SLOTS
+}
+
+fn is_praos_gap(min_gap_slots: &u64) -> bool {
+    *min_gap_slots == PRAOS_GAP_SLOTS
 }
 
 impl ConsensusParameters {
-    /// Returns the shortest epoch within which its own first block is confirmed: Praos's window of
-    /// 3k/f slots to become k deep, and three rounds to be finalized.
-    ///
-    /// A checkpoint lies at most one epoch past the confirmed block. If k blocks could span many
-    /// epochs, a burst would bury them all at once, and each epoch would add two rounds of delay.
-    pub fn compute_min_epoch_slots(&self) -> u64 {
-        let round_slots = self
-            .checkpoint_round_ms
-            .saturating_mul(3)
-            .div_ceil(self.slot_length_ms);
-        self.confirmation_depth
-            .saturating_mul(3)
-            .saturating_mul(self.slots_per_block)
-            .saturating_add(round_slots)
-    }
-
     /// Returns the defaults of `chain_rule`.
     pub fn new(chain_rule: ChainRule) -> Self {
         Self::for_version(chain_rule, ProtocolVersion::LATEST)
+    }
+
+    /// Sets `min_gap_slots`, and above 1 the defaults that go with a gap. With 8 slots of 125 ms, the
+    /// 99th percentile of the wait for a block is 2.9 s instead of 11.4 s.
+    ///
+    /// The gap is off by default, because it is weaker than plain Praos if blocks take longer than it.
+    /// Turn it on where Δ is measured to be within three quarters of it: see `journal/minimum-gap.md`.
+    pub fn set_min_gap(&mut self, min_gap_slots: u64) {
+        const SECURITY_SPAN_MS: u64 = 3 * 3_600_000;
+        self.min_gap_slots = min_gap_slots;
+        if min_gap_slots <= PRAOS_GAP_SLOTS {
+            return;
+        }
+        self.slots_per_block = min_gap_slots.saturating_add(MIN_SLOTS_PER_ELECTION - 1);
+        self.delta_slots = (min_gap_slots.saturating_mul(3) / 4).min(5);
+        self.confirmation_depth = 28;
+        self.checkpoint_round_ms = 2_000;
+        let interval_ms = self.slots_per_block.saturating_mul(self.slot_length_ms);
+        self.security_parameter = SECURITY_SPAN_MS
+            .div_ceil(interval_ms.max(1))
+            .max(compute_min_depth(min_gap_slots, MIN_SLOTS_PER_ELECTION));
     }
 
     /// Returns the defaults of a chain that starts at `version`.
@@ -92,6 +116,7 @@ impl ConsensusParameters {
         Self {
             slot_length_ms,
             slots_per_block: 20,
+            min_gap_slots: PRAOS_GAP_SLOTS,
             epoch_length_slots,
             security_parameter,
             confirmation_depth: 20,
@@ -99,11 +124,12 @@ impl ConsensusParameters {
             committee_size: 1_000,
             delta_slots: 5,
             kes_period_slots: KES_PERIOD_MS.div_ceil(slot_length_ms),
+            allow_weak_settlement: false,
         }
     }
 }
 
-/// Deadlines of the endorser block lane. They are fixed at genesis.
+/// Deadlines of the endorser block lane at genesis. Those that [`Timing`] also has can change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LaneTiming {
@@ -122,11 +148,6 @@ pub struct LaneTiming {
 }
 
 impl LaneTiming {
-    /// Returns CIP-164's 3 × L_hdr: the age of an announcement by which voting on it has begun.
-    pub fn get_equivocation_wait_ms(&self) -> u64 {
-        self.header_diffusion_ms.saturating_mul(3)
-    }
-
     /// Returns the defaults of `chain_rule`.
     pub fn new(chain_rule: ChainRule) -> Self {
         Self::for_version(chain_rule, ProtocolVersion::LATEST)
@@ -194,6 +215,11 @@ pub struct Parameters {
     #[n(9)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub work: Option<WorkLimits>,
+    /// Absent until a proposal changes the timing of the genesis. Read it through
+    /// [`ChainConfig::get_timing`](crate::ChainConfig::get_timing).
+    #[n(10)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<Timing>,
 }
 
 /// Limits on the [`Work`] of transactions, which bytes do not bound.
@@ -290,6 +316,7 @@ impl Parameters {
             budget_burst_bytes: 12_000_000,
             protocol_version: ProtocolVersion::LATEST,
             work: Some(WorkLimits::default()),
+            timing: None,
         }
     }
 }

@@ -104,6 +104,14 @@ impl TestNetwork {
             .expect("a generated pool has pool keys")
     }
 
+    /// Pairs `header`, which must be of epoch 0, with its context.
+    pub fn create_anchor(&self, header: &Header) -> crate::Anchor {
+        crate::Anchor {
+            header: header.clone(),
+            context: self.genesis_block.praos.context().clone(),
+        }
+    }
+
     /// Returns the index of the pool that issued `header`.
     pub fn find_issuer(&self, header: &Header) -> usize {
         let mut pools = self.pools.iter();
@@ -264,6 +272,10 @@ impl TestNetwork {
     pub fn find_leader(&self, parent: &AppliedBlock, min_slot: Slot) -> (Slot, usize, LeaderProof) {
         let find_in_slot = |slot| {
             let context = parent.praos.get_epoch_context(&self.config, slot)?;
+            let timing = self.config.get_timing(&context.parameters);
+            if slot < parent.praos.get_min_child_slot(&timing) {
+                return None;
+            }
             self.pools.iter().enumerate().find_map(|(index, pool)| {
                 let keys = pool.keys.pool.as_ref()?;
                 Some((

@@ -48,6 +48,9 @@ pub struct Rules {
     pub has_liveness_checks: bool,
     /// The proposal that activates this version changes no other parameter.
     pub has_exclusive_activation: bool,
+
+    /// A proposal can change the timing, which may have a minimum gap and must keep the settlement bound.
+    pub has_endorsed_timing: bool,
 }
 
 impl Rules {
@@ -74,6 +77,8 @@ impl Rules {
             retains_last_pools: version >= ProtocolVersion::V4,
             has_liveness_checks: version >= ProtocolVersion::V4,
             has_exclusive_activation: version >= ProtocolVersion::V4,
+
+            has_endorsed_timing: version >= ProtocolVersion::V5,
         }
     }
 }

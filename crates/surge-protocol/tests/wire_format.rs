@@ -134,7 +134,7 @@ fn create_objects() -> Objects {
     let follow_up = FollowUp::sign(
         &network.config,
         child,
-        &plain,
+        &network.create_anchor(&plain),
         &mut network.get_pool_keys(0),
     )
     .unwrap();

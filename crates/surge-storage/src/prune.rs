@@ -201,7 +201,8 @@ impl Writer {
             store_failed_indexes(&mut batch, &reader, old_height + 1..=max_height, unreadable)?;
         // Blocks that are at most this far apart can reference the same bundle.
         let lane = &config.lane;
-        let lead_ms = lane.vote_deadline_ms + MAX_CLOCK_SKEW.as_millis() as u64;
+        // `min_commit_age_ms` bounds the vote deadline of every epoch.
+        let lead_ms = lane.min_commit_age_ms + MAX_CLOCK_SKEW.as_millis() as u64;
         let sharing_slots =
             config.count_slots(lead_ms + lane.bundle_lifetime_ms + lane.max_commit_age_ms);
         let pruned_slot = reader.require_block(pruned_height)?.slot();

@@ -42,6 +42,11 @@ pub struct DevnetOptions {
     pub node_count: Option<usize>,
     pub chain_rule: Option<ChainRule>,
     pub confirmation_depth: Option<u64>,
+    pub min_gap_slots: Option<u64>,
+    pub slots_per_block: Option<u64>,
+    pub delta_slots: Option<u64>,
+    pub checkpoint_round_ms: Option<u64>,
+    pub follow_up_interval_ms: Option<u64>,
     pub epoch_length_slots: Option<u64>,
     pub link_mbit_s: Option<f64>,
     pub rtt_ms: Option<f64>,
@@ -224,29 +229,76 @@ fn allocate_consecutive_endpoints(first_port: u16, node_count: usize) -> Result<
     ports.map(allocate_endpoint).collect()
 }
 
+/// Pairs each option that sets a number of the genesis with its name and that field.
+fn list_genesis_options<'a>(
+    options: &DevnetOptions,
+    Genesis {
+        consensus, lane, ..
+    }: &'a mut Genesis,
+) -> [(&'static str, Option<u64>, &'a mut u64); 7] {
+    [
+        (
+            "--confirmation-depth",
+            options.confirmation_depth,
+            &mut consensus.confirmation_depth,
+        ),
+        (
+            "--epoch-length-slots",
+            options.epoch_length_slots,
+            &mut consensus.epoch_length_slots,
+        ),
+        (
+            "--min-gap-slots",
+            options.min_gap_slots,
+            &mut consensus.min_gap_slots,
+        ),
+        (
+            "--slots-per-block",
+            options.slots_per_block,
+            &mut consensus.slots_per_block,
+        ),
+        (
+            "--delta-slots",
+            options.delta_slots,
+            &mut consensus.delta_slots,
+        ),
+        (
+            "--checkpoint-round-ms",
+            options.checkpoint_round_ms,
+            &mut consensus.checkpoint_round_ms,
+        ),
+        (
+            "--follow-up-interval-ms",
+            options.follow_up_interval_ms,
+            &mut lane.follow_up_interval_ms,
+        ),
+    ]
+}
+
 fn create_genesis(options: &DevnetOptions, ledger: LedgerGenesis) -> Result<Genesis> {
     let mut genesis = Genesis::new(
         options.chain_rule.unwrap_or_default(),
         get_unix_time_s(),
         ledger,
     );
-    let consensus = &mut genesis.consensus;
-    consensus.confirmation_depth = options
-        .confirmation_depth
-        .unwrap_or(consensus.confirmation_depth);
-    consensus.epoch_length_slots = options
-        .epoch_length_slots
-        .unwrap_or(consensus.epoch_length_slots);
+    if let Some(min_gap_slots) = options.min_gap_slots {
+        genesis.consensus.set_min_gap(min_gap_slots);
+    }
+    let mut names = Vec::new();
+    for (name, value, field) in list_genesis_options(options, &mut genesis) {
+        *field = value.unwrap_or(*field);
+        names.extend(value.map(|_| name));
+    }
     genesis
         .build_config()
-        .context("invalid --confirmation-depth or --epoch-length-slots")?;
+        .with_context(|| format!("invalid {}", names.join(" or ")))?;
     Ok(genesis)
 }
 
 fn open_network(options: &DevnetOptions) -> Result<DevnetManifest> {
     let manifest: DevnetManifest = read_json(&options.directory.join(LAYOUT_FILE))?;
     let config = NodeConfig::load(&NodeFiles::new(&options.directory, 0).config_file)?;
-    let genesis: Genesis = read_json(&config.genesis_file)?;
+    let mut genesis: Genesis = read_json(&config.genesis_file)?;
     let delay_group = config
         .link_emulation
         .as_ref()
@@ -258,16 +310,9 @@ fn open_network(options: &DevnetOptions) -> Result<DevnetManifest> {
         config.peers.listen_address.port(),
     )?;
     check_unchanged("--chain-rule", options.chain_rule, genesis.chain_rule)?;
-    check_unchanged(
-        "--confirmation-depth",
-        options.confirmation_depth,
-        genesis.consensus.confirmation_depth,
-    )?;
-    check_unchanged(
-        "--epoch-length-slots",
-        options.epoch_length_slots,
-        genesis.consensus.epoch_length_slots,
-    )?;
+    for (name, value, field) in list_genesis_options(options, &mut genesis) {
+        check_unchanged(name, value, *field)?;
+    }
     check_unchanged(
         "--link-mbit-s",
         options.link_mbit_s,

@@ -53,15 +53,16 @@ pub async fn describe_clock() -> Json<Value> {
     Json(json!({"server_time": to_unix_ms(surge_runtime::clock::get_time())}))
 }
 
-/// Returns the constants of the chain. Unlike Blockfrost's, `slot_length` can be a fraction.
+/// Returns the constants of the chain, and the timing of the tip's epoch. Unlike Blockfrost's, `slot_length` can be a fraction.
 #[utoipa::path(get, path = "/api/v0/genesis", tag = "blockfrost", responses((status = 200, body = Object)))]
 pub async fn describe_genesis(State(state): SharedState) -> Json<Value> {
     let (config, consensus) = (&state.config, &state.config.consensus);
+    let timing = config.get_block_timing(state.get_view().chain.tip());
     let supply = state.genesis.supply();
     let [a, b, c, d, ..] = config.genesis_hash.0;
     // pycardano fails on any other field.
     Json(json!({
-        "active_slots_coefficient": 1.0 / consensus.slots_per_block as f64,
+        "active_slots_coefficient": 1.0 / timing.get_slots_per_election() as f64,
         "update_quorum": 0,
         "max_lovelace_supply": supply.to_string(),
         "network_magic": u32::from_be_bytes([a, b, c, d]),
@@ -70,7 +71,7 @@ pub async fn describe_genesis(State(state): SharedState) -> Json<Value> {
         "slots_per_kes_period": consensus.kes_period_slots,
         "slot_length": consensus.slot_length_ms as f64 / 1_000.0,
         "max_kes_evolutions": kes::PERIOD_COUNT,
-        "security_param": consensus.security_parameter,
+        "security_param": timing.security_parameter,
     }))
 }
 

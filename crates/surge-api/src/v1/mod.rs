@@ -8,6 +8,7 @@ mod ledger;
 pub(super) mod node;
 mod pending_feed;
 mod stake;
+mod timing;
 mod transactions;
 
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -35,6 +36,7 @@ pub fn create_router() -> OpenApiRouter<RouterState> {
         .routes(routes!(transactions::get_diagnostic_notation))
         .routes(routes!(ledger::list_unspent_outputs))
         .routes(routes!(ledger::get_parameters))
+        .routes(routes!(timing::get_timing))
         .routes(routes!(ledger::get_fees))
         .routes(routes!(ledger::get_committee))
         .routes(routes!(stake::get_stake))

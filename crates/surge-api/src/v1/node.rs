@@ -59,7 +59,7 @@ pub async fn get_status(
         chain_rule: config.chain_rule,
         start_time_ms: to_unix_ms(config.start_time),
         slot_length_ms: config.consensus.slot_length_ms,
-        confirmation_depth: config.consensus.confirmation_depth,
+        confirmation_depth: config.get_block_timing(view.chain.tip()).confirmation_depth,
     })
 }
 

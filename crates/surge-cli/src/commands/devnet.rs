@@ -17,9 +17,25 @@ pub struct DevnetCommand {
     /// cip164 or pipelined [default: pipelined].
     #[arg(long, value_name = "RULE")]
     chain_rule: Option<ChainRule>,
-    /// Blocks that must follow a block before it is confirmed [default: 20].
+    /// Blocks that must follow a block before it is confirmed [default: 20, or 28 with a gap].
     #[arg(long, value_name = "K")]
     confirmation_depth: Option<u64>,
+    /// Least slots between two blocks [default: 1]. Above 1, leaders are elected in a quarter of the
+    /// slots, and the other timing gets the defaults of docs/protocol.md for a gap.
+    #[arg(long, value_name = "N")]
+    min_gap_slots: Option<u64>,
+    /// Mean slots between two blocks [default: 20, or the gap plus 3].
+    #[arg(long, value_name = "N")]
+    slots_per_block: Option<u64>,
+    /// The bound Δ on a block's delay [default: 5, or three quarters of a shorter gap].
+    #[arg(long, value_name = "N")]
+    delta_slots: Option<u64>,
+    /// Duration of a checkpoint round [default: 5000; 2000 with a gap; 10000 under cip164].
+    #[arg(long, value_name = "MS")]
+    checkpoint_round_ms: Option<u64>,
+    /// Time between two announcements of one producer [default: 500].
+    #[arg(long, value_name = "MS")]
+    follow_up_interval_ms: Option<u64>,
     /// Slots per epoch [default: 864000, or 432000 under cip164].
     #[arg(long, value_name = "N")]
     epoch_length_slots: Option<u64>,
@@ -41,6 +57,11 @@ impl DevnetCommand {
             node_count: self.nodes,
             chain_rule: self.chain_rule,
             confirmation_depth: self.confirmation_depth,
+            min_gap_slots: self.min_gap_slots,
+            slots_per_block: self.slots_per_block,
+            delta_slots: self.delta_slots,
+            checkpoint_round_ms: self.checkpoint_round_ms,
+            follow_up_interval_ms: self.follow_up_interval_ms,
             epoch_length_slots: self.epoch_length_slots,
             link_mbit_s: self.link_mbit_s,
             rtt_ms: self.rtt_ms,

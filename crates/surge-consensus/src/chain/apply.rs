@@ -176,7 +176,12 @@ fn execute_header(
     if praos.next_validators.is_none() {
         let context = praos.context();
         // A pool that has just retired still has stake in this epoch, so its endorsement counts.
-        let changed = enact_proposal(&parent.ledger, context, parent.praos.context().epoch);
+        let changed = enact_proposal(
+            config,
+            &parent.ledger,
+            context,
+            parent.praos.context().epoch,
+        );
         let parameters = changed.map_or_else(|| context.parameters.clone(), Arc::new);
         let mut pools = ledger.get_pool_stakes();
         // Only a block shifts the snapshots, so one that elects no leader would end the chain.

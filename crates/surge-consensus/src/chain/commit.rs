@@ -6,7 +6,7 @@ use surge_ledger::{Coin, Slot};
 
 use crate::{
     Anchor, Announcement, AnnouncementId, AppliedBlock, BlockError, ChainConfig, ChainRule,
-    CommitError, CommittedEb, EbCommit, EbProposal, EpochContext, Header, Parameters, VoteSubject,
+    CommitError, CommittedEb, EbCommit, EbProposal, EpochContext, Parameters, VoteSubject,
 };
 
 /// A commit that satisfies the chain rule and has a valid certificate.
@@ -51,13 +51,13 @@ pub fn count_committable<'a>(
 }
 
 impl CommittedEb {
-    /// Creates the record of `announcement`, whose anchor has the header `anchor`.
-    pub fn new(config: &ChainConfig, anchor: &Header, announcement: &Announcement) -> Self {
+    /// Creates the record of `announcement`, which is anchored in `anchor`.
+    pub fn new(config: &ChainConfig, anchor: &Anchor, announcement: &Announcement) -> Self {
         Self {
             id: announcement.id(),
-            slot: config.get_announcement_slot(anchor.slot, announcement.index),
+            slot: anchor.get_announcement_slot(config, announcement.index),
             budget_level: announcement.proposal.budget_level,
-            position: Some((anchor.height, announcement.index)),
+            position: Some((anchor.header.height, announcement.index)),
             work_level: announcement.proposal.work_level,
         }
     }
@@ -187,7 +187,7 @@ impl<'a> CommitSequence<'a> {
             self.check_direct_successor(announcement, anchor)?;
         }
         let proposal = &announcement.proposal;
-        let mut committed = CommittedEb::new(self.config, &anchor.header, announcement);
+        let mut committed = CommittedEb::new(self.config, anchor, announcement);
         if !self.parameters.rules().has_ordered_commits {
             committed.position = None;
         }

@@ -80,6 +80,13 @@ pub struct Anchor {
     pub context: Arc<EpochContext>,
 }
 
+impl Anchor {
+    /// Returns the slot of this block's announcement `index`.
+    pub fn get_announcement_slot(&self, config: &ChainConfig, index: u16) -> Slot {
+        config.get_announcement_slot(&self.context.parameters, self.header.slot, index)
+    }
+}
+
 /// A valid block and the complete state after it. It holds neither its parent nor any bundle.
 #[derive(Clone, Debug)]
 pub struct AppliedBlock {

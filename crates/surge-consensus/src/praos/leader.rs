@@ -118,23 +118,26 @@ fn is_below_threshold(
         .copied()
         .map_or(u64::MAX, u64::from_be_bytes);
     let total_stake = context.stake.total_stake();
-    u128::from(value) < compute_threshold(pool.stake, total_stake, config.consensus.slots_per_block)
+    let slots_per_election = config
+        .get_timing(&context.parameters)
+        .get_slots_per_election();
+    u128::from(value) < compute_threshold(pool.stake, total_stake, slots_per_election)
 }
 
-/// Returns `1 - (1 - f)^σ` in fixed point, for `f = 1 / slots_per_block` and
+/// Returns `1 - (1 - f)^σ` in fixed point, for `f = 1 / slots_per_election` and
 /// `σ = stake / total_stake`.
 ///
-/// Genesis validation ensures `slots_per_block >= 4`, so every operand is below 1 and no product
+/// The checks of the timing ensure `slots_per_election >= 4`, so every operand is below 1 and no product
 /// overflows. Each series has at most 32 terms, so the error is below 2⁻⁵⁷.
 #[allow(clippy::arithmetic_side_effects)]
-fn compute_threshold(stake: Coin, total_stake: Coin, slots_per_block: u64) -> u128 {
+fn compute_threshold(stake: Coin, total_stake: Coin, slots_per_election: u64) -> u128 {
     // -ln(1 - f) = f + f²/2 + f³/3 + ...
     let mut logarithm = 0;
-    let mut power = FIXED_POINT_ONE / u128::from(slots_per_block);
+    let mut power = FIXED_POINT_ONE / u128::from(slots_per_election);
     let mut order = 1;
     while power > 0 {
         logarithm += power / order;
-        power /= u128::from(slots_per_block);
+        power /= u128::from(slots_per_election);
         order += 1;
     }
     let exponent = logarithm * u128::from(stake) / u128::from(total_stake.max(1));

@@ -14,7 +14,7 @@ pub use self::leader::{LeaderProof, evaluate_leadership};
 use crate::stake::ValidatorSet;
 use crate::{
     BlockBody, BlockHash, ChainConfig, ChainRule, Committee, EbProposalError, EpochContext, Header,
-    Height, KesError, Parameters,
+    Height, KesError, Parameters, Timing,
 };
 
 /// Why a header does not extend a chain.
@@ -33,6 +33,8 @@ pub enum HeaderError {
     Height { actual: Height, expected: Height },
     #[error("slot {slot} is not after the parent's slot {parent_slot}")]
     SlotNotIncreasing { slot: Slot, parent_slot: Slot },
+    #[error("slot is {slot}; min_gap_slots requires at least {minimum}")]
+    GapTooShort { slot: Slot, minimum: Slot },
     #[error("body_bytes is {actual}; the maximum is {maximum}")]
     BodyTooLarge { actual: u64, maximum: u64 },
     #[error("the header has {actual} body chunk hashes; body_bytes requires {expected}")]
@@ -69,13 +71,13 @@ pub(crate) struct Nonces {
 }
 
 impl Nonces {
-    fn apply_header(self, config: &ChainConfig, header: &Header) -> Self {
+    fn apply_header(self, config: &ChainConfig, timing: &Timing, header: &Header) -> Self {
         let randomness = header.leader_proof.randomness;
         let evolving = Hash32::digest_parts(
             "surge/nonce/evolving",
             &[self.evolving.as_ref(), randomness.as_ref()],
         );
-        let is_frozen = is_in_stability_window(config, header.slot);
+        let is_frozen = is_in_stability_window(config, timing, header.slot);
         Self {
             evolving,
             candidate: if is_frozen { self.candidate } else { evolving },
@@ -85,13 +87,12 @@ impl Nonces {
 
 /// Returns whether `slot` is among the last 4k/f slots of its epoch, whose blocks do not affect
 /// the next nonce, so that all forks agree on it. An epoch shorter than 10k/f keeps that ratio.
-fn is_in_stability_window(config: &ChainConfig, slot: Slot) -> bool {
-    let consensus = &config.consensus;
-    let window_slots = consensus
+fn is_in_stability_window(config: &ChainConfig, timing: &Timing, slot: Slot) -> bool {
+    let window_slots = timing
         .security_parameter
-        .saturating_mul(consensus.slots_per_block)
+        .saturating_mul(timing.slots_per_block)
         .saturating_mul(4)
-        .min(consensus.epoch_length_slots.saturating_mul(4) / 10);
+        .min(config.consensus.epoch_length_slots.saturating_mul(4) / 10);
     config.get_epoch(slot.saturating_add(window_slots)) > config.get_epoch(slot)
 }
 
@@ -206,6 +207,9 @@ impl PraosState {
             .get_epoch_context(config, header.slot)
             .filter(|context| context.parameters.protocol_version.is_supported())
             .ok_or(HeaderError::BeyondHorizon(header.slot))?;
+        let timing = config.get_timing(&context.parameters);
+        let (slot, minimum) = (header.slot, self.get_min_child_slot(&timing));
+        ensure!(slot >= minimum, HeaderError::GapTooShort { slot, minimum });
         check_declarations(config, &context.parameters, header)?;
         let counters = self.update_counters(header)?;
 
@@ -224,9 +228,14 @@ impl PraosState {
             context,
             previous_validators,
             next_validators,
-            nonces: self.nonces.apply_header(config, header),
+            nonces: self.nonces.apply_header(config, &timing, header),
             counters,
         })
+    }
+
+    /// Returns the earliest slot of a child whose epoch has `timing`.
+    pub fn get_min_child_slot(&self, timing: &Timing) -> Slot {
+        self.slot.saturating_add(timing.min_gap_slots)
     }
 
     fn check_position(&self, header: &Header) -> Result<(), HeaderError> {
@@ -320,9 +329,11 @@ fn check_declarations(
 /// Returns whether the chain that ends in `candidate` replaces the one that ends in `current`
 /// (`None` for genesis).
 ///
-/// The longer chain wins. At equal length the lower VRF randomness wins, but only between blocks
-/// at most Δ apart: otherwise a late block could displace one that its producer must have seen.
-pub fn is_preferred(config: &ChainConfig, candidate: &Header, current: Option<&Header>) -> bool {
+/// The longer chain wins. At equal length under a minimum gap, the earlier slot wins, because it
+/// permits an earlier child, and then the lower VRF randomness; [`is_tie_open`] limits that in time.
+/// Without a gap the lower randomness wins, but only between blocks at most Δ apart: otherwise a
+/// late block could displace one that its producer must have seen.
+pub fn is_preferred(timing: &Timing, candidate: &Header, current: Option<&Header>) -> bool {
     let Some(current) = current else {
         return true;
     };
@@ -333,6 +344,17 @@ pub fn is_preferred(config: &ChainConfig, candidate: &Header, current: Option<&H
         // The owner of a stolen KES key wins with a new certificate.
         return candidate.operational_certificate.counter > current.operational_certificate.counter;
     }
-    candidate.slot.abs_diff(current.slot) <= config.consensus.delta_slots
+    if timing.has_gap() && candidate.slot != current.slot {
+        return candidate.slot < current.slot;
+    }
+    candidate.slot.abs_diff(current.slot) <= timing.delta_slots
         && candidate.leader_proof.randomness < current.leader_proof.randomness
+}
+
+/// Returns whether a block of equal height may still replace a tip of `tip_slot` in `current_slot`.
+///
+/// Once the tip's gap has passed, every leader can extend it. A switch would then gain no slot, and
+/// only discard the endorser blocks that the tip anchors.
+pub fn is_tie_open(timing: &Timing, tip_slot: Slot, current_slot: Slot) -> bool {
+    !timing.has_gap() || current_slot < tip_slot.saturating_add(timing.min_gap_slots)
 }

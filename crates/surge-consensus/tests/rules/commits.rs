@@ -155,7 +155,11 @@ fn commits_follow_the_announcement_chain_without_gaps_or_repeats() {
     let network = create_network();
     let first = Announced::from_genesis(&network);
     let second = create_follow_up(&network, &first);
-    let slot = (network.config).get_announcement_slot(first.get_earliest_slot(&network), 1);
+    let slot = (network.config).get_announcement_slot(
+        &network.genesis.parameters,
+        first.get_earliest_slot(&network),
+        1,
+    );
     assert!(verify_commit(&network, &first.block, slot, &[&first.commit, &second]).is_ok());
     let announcements = [&first.commit.announcement, &second.announcement];
     assert_eq!(
@@ -320,7 +324,7 @@ fn a_follow_up_verifies_only_against_its_anchor() {
         FollowUp::sign(
             &network.config,
             announcement.clone(),
-            anchor,
+            first.block.anchors().last().unwrap(),
             &mut network.get_pool_keys(pool_index),
         )
     };

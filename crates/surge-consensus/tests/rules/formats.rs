@@ -45,7 +45,13 @@ fn create_samples() -> Samples {
         ..header.announcement().unwrap()
     };
     let mut keys = network.get_pool_keys(network.find_issuer(&header));
-    let follow_up = FollowUp::sign(&network.config, announcement, &header, &mut keys).unwrap();
+    let follow_up = FollowUp::sign(
+        &network.config,
+        announcement,
+        block.anchors().last().unwrap(),
+        &mut keys,
+    )
+    .unwrap();
     Samples {
         network,
         announced,

@@ -16,6 +16,7 @@ mod genesis;
 mod parameter_updates;
 mod praos;
 mod retirement;
+mod timing;
 mod write_sets;
 mod zero_withdrawals;
 

@@ -51,7 +51,10 @@ pub fn sign_action(
 }
 
 /// Returns a block of epoch 0 in which the first pools endorse `proposals`.
-fn endorse_proposals(network: &TestNetwork, proposals: &[ParameterProposal]) -> Arc<AppliedBlock> {
+pub fn endorse_proposals(
+    network: &TestNetwork,
+    proposals: &[ParameterProposal],
+) -> Arc<AppliedBlock> {
     let endorsements = network.pools.iter().zip(proposals).enumerate();
     let transactions = endorsements.map(|(index, (pool, proposal))| {
         let action = StakeAction::UpdatePool {

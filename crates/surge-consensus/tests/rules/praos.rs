@@ -175,9 +175,13 @@ fn a_new_operational_certificate_revokes_the_old_one() {
         forge_edited(&network, |_, _| {}),
         block.header.as_ref().unwrap(),
     );
-    assert!(is_preferred(&network.config, new_header, Some(&old_header)));
+    assert!(is_preferred(
+        &network.config.initial_timing,
+        new_header,
+        Some(&old_header)
+    ));
     assert!(!is_preferred(
-        &network.config,
+        &network.config.initial_timing,
         &old_header,
         Some(new_header)
     ));
@@ -202,7 +206,7 @@ fn the_tie_break_applies_only_within_delta() {
         (5, 100, 2, false),
     ] {
         let actual = is_preferred(
-            &network.config,
+            &network.config.initial_timing,
             &create_header(height, slot, randomness),
             Some(&current),
         );

@@ -3,6 +3,7 @@
 use std::{mem, sync::Arc};
 
 use surge_consensus::{BlockHash, Header, NOMINEE_WEIGHT};
+use surge_ledger::Slot;
 use tracing::debug;
 
 use super::{Chain, ChainEvent, Checkpoints, ReplayMode, confirmation::Confirmation};
@@ -37,14 +38,14 @@ impl Chain {
             .collect()
     }
 
-    fn select_heaviest_tip(&self) -> BlockHash {
+    fn select_heaviest_tip(&self, current_slot: Slot) -> BlockHash {
         // After a reset, even certified EBs may be lost. A block that needs one is still fetched,
         // but is selected only once it is executed or a checkpoint requires it.
         let is_executed = |hash: &BlockHash| self.tree.get_applied(hash).is_some();
         let requires_execution = self.checkpoints.is_reset_pending && is_executed(&self.base);
-        let select_tip = |base| match requires_execution {
-            true => (self.tree).select_eligible_tip(base, self.adopted_tip, is_executed),
-            false => self.tree.select_tip(base, self.adopted_tip),
+        let select_tip = |base| {
+            let is_eligible = |hash: &BlockHash| !requires_execution || is_executed(hash);
+            (self.tree).select_eligible_tip(base, self.adopted_tip, current_slot, is_eligible)
         };
         let longest = select_tip(self.base);
         let get_height = |hash| {
@@ -83,7 +84,11 @@ impl Chain {
         // that finality has ruled out.
         let final_prefix = (self.is_awaiting_snapshot() && self.tree.contains(&finalized.block))
             .then(|| self.tree.create_view(finalized.block, &self.view));
-        let tip = final_prefix.map_or_else(|| self.select_heaviest_tip(), |view| view.tip().hash);
+        let current_slot = self.config.get_slot(effects.now);
+        let tip = final_prefix.map_or_else(
+            || self.select_heaviest_tip(current_slot),
+            |view| view.tip().hash,
+        );
         self.set_adopted_tip(effects, tip);
         self.missing_nominee = nominee.filter(|&nominee| !self.tree.is_ancestor(nominee, tip));
         let view = self.tree.create_view(tip, &self.view);
@@ -121,9 +126,12 @@ impl Chain {
             _ => None,
         };
         if let Some(written_height) = written_height {
-            let depth = self.config.consensus.confirmation_depth;
-            let heights = [finalized, pending_finalized, older_finalized]
-                .map(|checkpoint| Confirmation::find_height(&self.view, checkpoint, depth));
+            let heights = [finalized, pending_finalized, older_finalized].map(|checkpoint| {
+                let timing = self
+                    .config
+                    .get_block_timing(self.view.get_block(checkpoint.height)?);
+                Confirmation::find_height(&self.view, checkpoint, timing.confirmation_depth)
+            });
             let height = heights.into_iter().fold(final_height, Option::max);
             self.confirmations.extend(height.and_then(|height| {
                 Confirmation::start(effects, &self.view, written_height + 1..=height)

@@ -1,6 +1,6 @@
 //! Answers peers' header requests from the block tree and the store.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
 use surge_consensus::{BlockHash, Header, Height, Timestamp};
 
@@ -9,8 +9,6 @@ use crate::{
     ChainView, Effects, Job, JobPriority, PeerId, cost, peers::PeerClass, token_bucket::TokenBucket,
 };
 
-/// Limits a peer to about 40 kB/s of the uplink. Requests beyond the limit are dropped.
-const HEADERS_PER_S: u64 = 40;
 const BURST_HEADER_COUNT: u64 = 320;
 /// Peers with stake share this many further allowances, so that one peer can supply hours of headers
 /// within a minute. Those without get as many, less one for each other such peer that uses its own.
@@ -30,6 +28,8 @@ pub(super) struct HeaderServer {
     stakeless_allowance: Option<TokenBucket>,
     /// Separate, so that a peer that has used up its headers still learns the tip.
     tip_allowances: BTreeMap<PeerId, TokenBucket>,
+    /// The rate of one allowance.
+    headers_per_s: u64,
 }
 
 impl HeaderServer {
@@ -52,9 +52,14 @@ impl HeaderServer {
         now: Timestamp,
         peer: PeerId,
         class: PeerClass,
+        headers_per_s: u64,
     ) -> Vec<&mut TokenBucket> {
+        if mem::replace(&mut self.headers_per_s, headers_per_s) != headers_per_s {
+            self.allowances.clear();
+            (self.shared_allowance, self.stakeless_allowance) = (None, None);
+        }
         let create_allowance =
-            |factor| TokenBucket::new(factor * HEADERS_PER_S, factor * BURST_HEADER_COUNT);
+            |factor| TokenBucket::new(factor * headers_per_s, factor * BURST_HEADER_COUNT);
         let own = self.allowances.entry(peer).or_insert(create_allowance(1));
         let is_stakeless = class == PeerClass::Stakeless;
         let shared = match is_stakeless {
@@ -128,13 +133,16 @@ pub(super) fn serve_headers(
 mod tests {
     use super::*;
 
+    const HEADERS_PER_S: u64 = 40;
+
     #[test]
     fn peers_without_stake_borrow_only_the_allowances_that_others_leave() {
         for (peer_count, expected_factor) in [(1, 4), (2, 4), (10, 10)] {
             let (mut server, mut served_count) = (HeaderServer::default(), 0);
             for time_ms in 0..100_000 {
                 let (now, peer) = (Timestamp(1_000 * time_ms), PeerId(time_ms % peer_count));
-                let allowances = server.list_allowances(now, peer, PeerClass::Stakeless);
+                let allowances =
+                    server.list_allowances(now, peer, PeerClass::Stakeless, HEADERS_PER_S);
                 served_count += u64::from(time_ms >= 50_000 && !allowances.is_empty());
                 allowances
                     .into_iter()

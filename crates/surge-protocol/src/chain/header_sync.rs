@@ -316,6 +316,7 @@ impl HeaderSync {
             .filter_map(|(&peer, state)| {
                 Some((
                     state.plan_request(
+                        &effects.limits.chain,
                         tree,
                         view,
                         min_height,

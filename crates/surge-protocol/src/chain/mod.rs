@@ -231,7 +231,12 @@ impl Chain {
                 from_height,
                 target,
             } => {
-                let allowances = self.header_server.list_allowances(effects.now, peer, class);
+                let allowances = self.header_server.list_allowances(
+                    effects.now,
+                    peer,
+                    class,
+                    effects.limits.chain.headers_per_s,
+                );
                 if !allowances.is_empty() {
                     header_server::serve_headers(
                         effects,
@@ -399,9 +404,12 @@ impl Chain {
             Some(_) if justified != self.base => (justified, None),
             _ => (self.base, self.get_adopted_header()),
         };
-        // A block that loses a tie may still get a child, which then needs no second fetch.
         let leaves = self.tree.iter_leaves(tip.map_or(0, |header| header.height));
-        let competing = leaves.filter(|header| self.tree.is_ancestor(base, header.hash()));
+        let current_slot = self.config.get_slot(effects.now);
+        let competing = leaves.filter(|header| {
+            self.tree.is_ancestor(base, header.hash())
+                && self.tree.is_worth_fetching(header, tip, current_slot)
+        });
         let adopted_tip = tip.map(Header::hash).into_iter();
         let peer_tips = self.header_sync.iter_peer_tips().map(|(_, tip)| tip.hash);
         let targets = adopted_tip

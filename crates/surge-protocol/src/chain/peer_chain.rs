@@ -7,12 +7,10 @@ use super::{
     ChainMessage, ChainPoint, MAX_HEADER_BATCH_COUNT,
     header_sync::MAX_FLOODED_HEADERS_PER_ELECTION, tree::BlockTree,
 };
-use crate::ChainView;
+use crate::{ChainView, limits::ChainLimits};
 
 /// How far headers are fetched beyond the selected tip, or beyond a near justified block.
 const MAX_LOOKAHEAD_HEIGHT: Height = 1_024;
-/// The farthest justified block that snapshot sync reaches. All bodies up to it are held in memory.
-const MAX_SNAPSHOT_DISTANCE: Height = 4_320;
 /// Most forks are shallow, so a first request starts only this far below the tip.
 const SHALLOW_FORK_DEPTH: Height = 2;
 
@@ -69,6 +67,7 @@ impl PeerChain {
 
     pub fn plan_request(
         &mut self,
+        limits: &ChainLimits,
         tree: &BlockTree,
         view: &ChainView,
         min_height: Height,
@@ -115,7 +114,7 @@ impl PeerChain {
         } else {
             min_height
         };
-        let is_near = (view.tip().height..=view.tip().height + MAX_SNAPSHOT_DISTANCE)
+        let is_near = (view.tip().height..=view.tip().height + limits.max_snapshot_distance)
             .contains(&snapshot_height);
         let base_height = if is_near {
             snapshot_height

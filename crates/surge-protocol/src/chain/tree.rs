@@ -12,8 +12,9 @@ use std::{
 use indexmap::IndexSet;
 use surge_consensus::{
     AdoptedBlock, Anchor, AppliedBlock, BlockHash, ChainConfig, Header, HeaderError, Height,
-    PraosState, is_preferred,
+    PraosState, Timing, is_preferred, is_tie_open,
 };
+use surge_ledger::Slot;
 
 use crate::ChainView;
 
@@ -287,16 +288,13 @@ impl BlockTree {
         self.retain_entries(|hash| reachable.contains(hash));
     }
 
-    /// Returns the tip of the best adopted chain through `base`. A tie keeps `current_tip`.
-    pub fn select_tip(&self, base: BlockHash, current_tip: BlockHash) -> BlockHash {
-        self.select_eligible_tip(base, current_tip, |_| true)
-    }
-
-    /// Like [`Self::select_tip`], but only a block that `is_eligible` can be the tip.
+    /// Returns the tip of the best adopted chain through `base` among the blocks that `is_eligible`.
+    /// A tie keeps `current_tip` unless another block is preferred in time.
     pub fn select_eligible_tip(
         &self,
         base: BlockHash,
         current_tip: BlockHash,
+        current_slot: Slot,
         is_eligible: impl Fn(&BlockHash) -> bool,
     ) -> BlockHash {
         let mut descendants = (self.adopted_heights.iter().rev())
@@ -311,14 +309,46 @@ impl BlockTree {
             .iter()
             .copied()
             .find(|header| header.hash() == current_tip);
+        let Some(timing) = self.find_tie_timing(candidates.iter().copied()) else {
+            return base;
+        };
+        if current.is_some_and(|tip| !is_tie_open(&timing, tip.slot, current_slot)) {
+            return current_tip;
+        }
         let best = candidates.into_iter().fold(current, |best, candidate| {
-            if is_preferred(&self.config, candidate, best) {
+            if is_preferred(&timing, candidate, best) {
                 Some(candidate)
             } else {
                 best
             }
         });
         best.map_or(base, Header::hash)
+    }
+
+    /// Returns whether to fetch the blocks up to `leaf`, which is at least as high as `tip`.
+    ///
+    /// A block that loses a tie may still get a child, which then needs no second fetch. But a gap
+    /// comes with several elections per height, and each could cost every node two bodies.
+    pub fn is_worth_fetching(
+        &self,
+        leaf: &Header,
+        tip: Option<&Header>,
+        current_slot: Slot,
+    ) -> bool {
+        let tie = tip.filter(|tip| tip.height == leaf.height);
+        let timing = tie.and_then(|tip| self.find_tie_timing([tip, leaf]));
+        tie.zip(timing.filter(Timing::has_gap))
+            .is_none_or(|(tip, timing)| {
+                is_preferred(&timing, leaf, Some(tip))
+                    && is_tie_open(&timing, tip.slot, current_slot)
+            })
+    }
+
+    /// Returns the timing of the latest of `headers`, so that one rule orders a tie that spans epochs.
+    fn find_tie_timing<'a>(&self, headers: impl IntoIterator<Item = &'a Header>) -> Option<Timing> {
+        let latest = headers.into_iter().max_by_key(|header| header.slot)?;
+        let context = self.get_praos_state(&latest.hash())?.context();
+        Some(self.config.get_timing(&context.parameters))
     }
 
     /// Returns the chain of the applied blocks in the ancestry of `hash`. It copies the part that

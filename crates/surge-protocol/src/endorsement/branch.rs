@@ -78,8 +78,8 @@ impl Endorsement {
         self.live_branch = viable.map(|entry| entry.id).collect();
         for id in &self.live_branch {
             self.graph.entries.entry(*id).and_modify(|entry| {
-                let voting_period = entry.time + entry.wait_rule.get_min_age()
-                    ..=entry.get_vote_deadline(&self.config);
+                let voting_period =
+                    entry.time + entry.wait_rule.get_min_age()..=entry.get_vote_deadline();
                 entry.was_votable |= voting_period.contains(&now);
             });
         }
@@ -108,8 +108,8 @@ impl Endorsement {
             .confirmed
             .last_committed_eb
             .map_or(0, |eb| eb.slot);
-        let vote_period = Duration::from_millis(self.config.lane.vote_deadline_ms);
         self.graph.entries.retain(|_, entry| {
+            let vote_period = Duration::from_millis(entry.timing.vote_deadline_ms);
             entry.slot >= confirmed_slot
                 && now <= entry.get_commit_deadline(&self.config) + vote_period
         });

@@ -152,7 +152,7 @@ impl Endorsement {
             effects.now,
         );
         // It may be timely at a node whose clock is L_hdr ahead.
-        let clock_tolerance = 2 * Duration::from_millis(self.config.lane.header_diffusion_ms);
+        let clock_tolerance = 2 * Duration::from_millis(entry.timing.header_diffusion_ms);
         let is_floodable = self.is_floodable(effects, &entry);
         if entry.time > effects.now + clock_tolerance
             || !is_floodable && !self.is_requested_ancestor(&entry)
@@ -222,7 +222,7 @@ impl Endorsement {
 
     /// Returns whether a follow-up can still earn votes or prove an equivocation.
     fn is_floodable(&self, effects: &Effects, entry: &PendingEb) -> bool {
-        effects.now <= entry.get_vote_deadline(&self.config) && self.is_within_election_limit(entry)
+        effects.now <= entry.get_vote_deadline() && self.is_within_election_limit(entry)
     }
 
     /// An election permits two follow-ups per index, for as long as its block may be the tip.
@@ -248,7 +248,10 @@ impl Endorsement {
 
     /// Returns whether the anchor's producer must have seen a longer chain by `slot`.
     pub(super) fn is_superseded(&self, anchor: &Anchor, slot: surge_ledger::Slot) -> bool {
-        let delta_slots = self.config.consensus.delta_slots;
+        let delta_slots = self
+            .config
+            .get_timing(&anchor.context.parameters)
+            .delta_slots;
         let mut headers = self.view.tip().anchors().iter().map(|other| &other.header);
         headers.any(|header| {
             header.height > anchor.header.height && header.slot + 2 * delta_slots < slot

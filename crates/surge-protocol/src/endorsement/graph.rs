@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, iter, sync::Arc, time::Duration};
 
 use surge_consensus::{
     Anchor, Announcement, AnnouncementId, AppliedBlock, Certificate, ChainConfig, ChainRule,
-    CommittedEb, EbData, FollowUp, Header, Timestamp, ValidatedEb, check_eb_order,
+    CommittedEb, EbData, FollowUp, Header, Timestamp, Timing, ValidatedEb, check_eb_order,
 };
 use surge_ledger::{Coin, Slot};
 
@@ -14,14 +14,6 @@ use super::{
     wait::{EquivocationWait, WaitRule},
 };
 use crate::{ChainView, JobId, WriteTicket, limits::EndorsementLimits};
-
-/// How long after the vote deadline a producer still expects a certificate.
-const QUORUM_GRACE_PERIOD: Duration = Duration::from_secs(2);
-
-/// Least difference between the indexes, and between the times, of two follow-ups of one anchor that
-/// abandon the live branch. It bounds how often a producer can have the same data validated again.
-const MIN_CUT_DISTANCE: u16 = 4;
-const MIN_CUT_INTERVAL_MS: u64 = 4_000;
 
 /// Progress of an EB's validation.
 #[derive(Debug)]
@@ -42,6 +34,9 @@ pub(super) struct PendingEb {
     pub id: AnnouncementId,
     pub announcement: Announcement,
     pub anchor: Anchor,
+    /// Of the anchor's epoch.
+    pub timing: Timing,
+    min_cut_distance: u16,
     /// What the chain records if it commits the EB.
     pub record: CommittedEb,
     pub slot: Slot,
@@ -84,11 +79,14 @@ impl PendingEb {
         follow_up: Option<FollowUp>,
         receipt_time: Timestamp,
     ) -> Self {
-        let record = CommittedEb::new(config, &anchor.header, &announcement);
+        let record = CommittedEb::new(config, &anchor, &announcement);
         let CommittedEb { id, slot, .. } = record;
         let time = config.get_slot_start(slot);
         let wait_rule = WaitRule::new(config, &anchor.context);
+        let parameters = &anchor.context.parameters;
         Self {
+            timing: config.get_timing(parameters),
+            min_cut_distance: EndorsementLimits::get_min_cut_distance(config, parameters),
             id,
             record,
             announcement,
@@ -137,20 +135,20 @@ impl PendingEb {
         self.time + self.wait_rule.get_max_age() + limits.aggregation_timeout
     }
 
-    pub fn get_vote_deadline(&self, config: &ChainConfig) -> Timestamp {
-        self.time + Duration::from_millis(config.lane.vote_deadline_ms)
+    pub fn get_vote_deadline(&self) -> Timestamp {
+        self.time + Duration::from_millis(self.timing.vote_deadline_ms)
     }
 
-    pub fn get_quorum_deadline(&self, config: &ChainConfig) -> Timestamp {
-        self.get_vote_deadline(config) + QUORUM_GRACE_PERIOD
+    pub fn get_quorum_deadline(&self) -> Timestamp {
+        self.get_vote_deadline() + EndorsementLimits::get_quorum_grace_period(&self.timing)
     }
 
     pub fn get_commit_deadline(&self, config: &ChainConfig) -> Timestamp {
         self.time + Duration::from_millis(config.lane.max_commit_age_ms)
     }
 
-    pub fn has_missed_quorum(&self, config: &ChainConfig, now: Timestamp) -> bool {
-        self.certificate.is_none() && now >= self.get_quorum_deadline(config)
+    pub fn has_missed_quorum(&self, now: Timestamp) -> bool {
+        self.certificate.is_none() && now >= self.get_quorum_deadline()
     }
 
     /// Returns whether a descendant of `tip` could commit the EB, given its ancestors and a certificate.
@@ -185,23 +183,12 @@ impl LiveEnd {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct AnnouncementGraph {
-    min_cut_distance: u16,
     pub entries: BTreeMap<AnnouncementId, PendingEb>,
 }
 
 impl AnnouncementGraph {
-    pub fn new(config: &ChainConfig) -> Self {
-        let distance = config
-            .count_slots(MIN_CUT_INTERVAL_MS)
-            .div_ceil(config.get_announcement_slot(0, 1));
-        Self {
-            min_cut_distance: MIN_CUT_DISTANCE.max(distance as u16),
-            entries: BTreeMap::new(),
-        }
-    }
-
     /// Iterates from `id` through its known ancestors.
     pub fn iter_ancestry(&self, id: Option<AnnouncementId>) -> impl Iterator<Item = &PendingEb> {
         let get_entry = |id: Option<AnnouncementId>| self.entries.get(&id?);
@@ -271,7 +258,7 @@ impl AnnouncementGraph {
             {
                 end = LiveEnd {
                     id: Some(entry.id),
-                    min_cut_index: index.saturating_add(self.min_cut_distance),
+                    min_cut_index: index.saturating_add(entry.min_cut_distance),
                 };
             }
         }

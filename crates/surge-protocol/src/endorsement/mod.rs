@@ -122,7 +122,7 @@ impl Endorsement {
         Self {
             limits: effects.limits.endorsement,
             signing_floor,
-            graph: AnnouncementGraph::new(&config),
+            graph: AnnouncementGraph::default(),
             config,
             view,
             has_overdue_eb: false,
@@ -308,13 +308,9 @@ impl Endorsement {
             entry.validation = Validation::Invalid;
             self.invalid_count += 1;
         }
-        let arrival_result = voting::check_arrival(
-            &self.config.lane,
-            entry.time,
-            self.signing_floor,
-            effects.now,
-        );
-        let voting_ends = entry.get_quorum_deadline(&self.config);
+        let arrival_result =
+            voting::check_arrival(&entry.timing, entry.time, self.signing_floor, effects.now);
+        let voting_ends = entry.get_quorum_deadline();
         let committee = entry.anchor.context.committee.clone();
         let route = Route {
             upstream: source,

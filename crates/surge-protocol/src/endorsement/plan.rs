@@ -146,7 +146,7 @@ impl Endorsement {
             .entries
             .get(self.live_branch.get(branch.len())?)?;
         let is_replaceable = self.validation_window.is_none()
-            && slot < self.config.get_announcement_slot(oldest.slot, 1);
+            && slot < oldest.slot + self.config.get_follow_up_slots(parameters);
         let is_validating = matches!(oldest.validation, Validation::Running { .. });
         self.find_awaited_end(now, slot, &branch)
             .filter(|_| is_lane_working && !is_replaceable || expects_quorum && is_validating)
@@ -177,7 +177,7 @@ impl Endorsement {
 
     fn may_reach_quorum(&self, now: Timestamp, entry: &PendingEb) -> bool {
         self.live_branch.contains(&entry.id)
-            && !entry.has_missed_quorum(&self.config, now)
+            && !entry.has_missed_quorum(now)
             && !entry.vote.predicts_failure()
             && !self.equivocations.has_equivocated(&entry.anchor.header)
     }
@@ -315,9 +315,8 @@ impl Endorsement {
     /// Returns whether an EB with this node's vote has failed since the last certified one. Draining
     /// a backlog quickly would then only make every node validate it again and again.
     fn is_quorum_lost(&self, now: Timestamp) -> bool {
-        let has_failed = |entry: &PendingEb| {
-            entry.vote == VoteState::Voted && entry.has_missed_quorum(&self.config, now)
-        };
+        let has_failed =
+            |entry: &PendingEb| entry.vote == VoteState::Voted && entry.has_missed_quorum(now);
         (self.graph.entries.values())
             .filter(|entry| entry.certificate.is_some() || has_failed(entry))
             .max_by_key(|entry| entry.slot)

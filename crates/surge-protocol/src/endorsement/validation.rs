@@ -55,8 +55,7 @@ impl Endorsement {
             let eb = entry.announcement.proposal.eb;
             let priority = if entry.certificate.is_some() {
                 Priority::Certified
-            } else if entry.has_missed_quorum(&self.config, effects.now)
-                || !self.live_branch.contains(&entry.id)
+            } else if entry.has_missed_quorum(effects.now) || !self.live_branch.contains(&entry.id)
             {
                 Priority::Unreferenced
             } else {
@@ -75,8 +74,7 @@ impl Endorsement {
                 .jobs
                 .raise_priority(entry.validation_job, job_priority);
             // Only a withheld certificate can still commit such an EB, and execution then validates it.
-            let is_deferred =
-                effects.jobs.is_cpu_scarce() && entry.has_missed_quorum(&self.config, effects.now);
+            let is_deferred = effects.jobs.is_cpu_scarce() && entry.has_missed_quorum(effects.now);
             // The unexecuted blocks may commit this EB, and their execution then applies it.
             if !is_tip_executed
                 || is_deferred
@@ -234,7 +232,7 @@ impl Endorsement {
             other.is_viable(&self.config, tip, effects.now)
                 && (other.validated().is_some()
                     || other.was_votable
-                    || !other.has_missed_quorum(&self.config, effects.now))
+                    || !other.has_missed_quorum(effects.now))
         };
         (branch.iter().all(is_usable) && branch.pop()?.id == entry.id).then_some(branch)
     }

@@ -5,7 +5,7 @@ mod tests;
 
 use std::time::Duration;
 
-use surge_consensus::{AnnouncementId, EbData, Header, LaneTiming, Timestamp};
+use surge_consensus::{AnnouncementId, EbData, Header, Timestamp, Timing};
 
 use super::{
     Endorsement, EndorsementEvent,
@@ -124,7 +124,7 @@ impl Conditions {
 /// Refuses the vote for an announcement that arrives at `now`, if that is more than L_hdr from its
 /// slot, or if the node may have voted in that slot before a restart.
 pub(super) fn check_arrival(
-    timing: &LaneTiming,
+    timing: &Timing,
     slot_start: Timestamp,
     signing_floor: Timestamp,
     now: Timestamp,
@@ -168,7 +168,7 @@ pub(super) fn check_content(
 
 /// Decides the vote on an announcement that passed [`check_arrival`].
 fn decide_vote(
-    timing: &LaneTiming,
+    timing: &Timing,
     slot_start: Timestamp,
     now: Timestamp,
     conditions: Conditions,
@@ -206,7 +206,7 @@ impl Endorsement {
                 }
                 (
                     entry.id,
-                    decide_vote(&self.config.lane, entry.time, effects.now, conditions),
+                    decide_vote(&entry.timing, entry.time, effects.now, conditions),
                 )
             })
             .collect();

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use surge_consensus::{
     AppliedBlock, Bitmap, ChainConfig, Checkpoint, CheckpointLink, Committee, PoolKeys, Round,
-    VoteSubject,
+    Timestamp, VoteSubject,
 };
 use surge_ledger::{Coin, PoolId};
 
@@ -15,17 +15,17 @@ use crate::{ChainView, Effects, votes::VotePool};
 #[derive(Debug)]
 pub(super) struct Heartbeats {
     config: Arc<ChainConfig>,
-    /// The pool signs only for later rounds.
-    start_round: Round,
+    /// The pool signs only for rounds that begin later.
+    signing_floor: Timestamp,
     /// The target that was opened last, and whether the pool could sign then.
     open_target: Option<(Checkpoint, bool)>,
 }
 
 impl Heartbeats {
-    pub fn new(config: Arc<ChainConfig>, start_round: Round) -> Self {
+    pub fn new(config: Arc<ChainConfig>, signing_floor: Timestamp) -> Self {
         Self {
+            signing_floor: signing_floor.max(config.start_time),
             config,
-            start_round,
             open_target: None,
         }
     }
@@ -51,7 +51,9 @@ impl Heartbeats {
             let subject = VoteSubject::Heartbeat(target);
             let round_end = self.config.get_round_start(target.round + 1);
             votes.open_subject(effects, subject, committee, round_end, round_end);
-            if let Some(keys) = keys.filter(|_| target.round > self.start_round) {
+            if let Some(keys) =
+                keys.filter(|_| self.config.get_round_start(target.round) > self.signing_floor)
+            {
                 votes.cast_vote(effects, subject, keys);
             }
         }

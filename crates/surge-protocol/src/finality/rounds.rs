@@ -1,6 +1,6 @@
 //! Opens each round's link for voting, casts the pool's vote on it, and watches for a majority.
 
-use std::{iter, sync::Arc, time::Duration};
+use std::{iter, sync::Arc};
 
 use surge_consensus::{
     Bitmap, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter,
@@ -25,18 +25,21 @@ const CUTOFF_DELTA_COUNT: u64 = 2;
 pub(super) struct Rounds {
     config: Arc<ChainConfig>,
     voter: CheckpointVoter,
+    /// The pool signs only for rounds that begin later, whatever their series.
+    signing_floor: Timestamp,
     heartbeats: Heartbeats,
     handover: Handover,
     /// The link that was opened last, and the pool if it could vote then.
     open_link: Option<(CheckpointLink, Option<PoolId>)>,
     /// The newest round in which a majority of stake voted for a checkpoint on this node's chain.
     pub evidence_round: Option<Round>,
-    /// The newest round that the node has not seen begin. After a start with a clock that is behind,
-    /// its certificate may be of any age.
-    unobserved_round: Option<Round>,
+    /// The node has not seen any round up to this time begin. After a start with a clock that is
+    /// behind, the certificate of such a round may be of any age.
+    unobserved_time: Option<Timestamp>,
     /// The round of the newest certificate that the store or the signing record had at the start.
     stored_round: Round,
     departures: DepartureDetector,
+    /// In the genesis's series.
     pub cool_down_end_round: Round,
     /// The link of `open_link`'s round with its nominee, if pools in a cool-down may omit that.
     contested_link: Option<CheckpointLink>,
@@ -58,12 +61,13 @@ impl Rounds {
     ) -> Self {
         Self {
             voter: CheckpointVoter::new(config.get_round(signing_floor)),
-            heartbeats: Heartbeats::new(config.clone(), config.get_round(signing_floor)),
+            heartbeats: Heartbeats::new(config.clone(), signing_floor),
+            signing_floor,
             config,
             handover: Handover::default(),
             open_link: None,
             evidence_round: None,
-            unobserved_round: None,
+            unobserved_time: None,
             stored_round,
             departures,
             cool_down_end_round,
@@ -103,7 +107,7 @@ impl Rounds {
             {
                 (self.handover).record_majority(&self.config, view, block, link);
             }
-            if self.check_freshness(effects.now, checkpoint.round) {
+            if self.check_freshness(effects, checkpoint.round) {
                 self.record_evidence(
                     checkpoint,
                     voters,
@@ -115,7 +119,7 @@ impl Rounds {
         }
 
         let (round, pool_id) = (
-            self.config.get_round(effects.now),
+            self.config.get_current_round(&view.confirmed, effects.now),
             keys.map(|keys| keys.pool_id),
         );
         let is_open = self.open_link.is_some_and(|(link, voter)| {
@@ -162,6 +166,7 @@ impl Rounds {
             }
             if let Some(keys) = keys
                 && (link.is_reset() || !self.is_ordinary_vote_unsafe)
+                && self.config.get_round_start(round) > self.signing_floor
                 && self.voter.try_record_vote(&link)
             {
                 tracing::debug!(link.source.round, link.target.round, link.target.height, ?link.nominee, "voting for a checkpoint");
@@ -195,13 +200,14 @@ impl Rounds {
         certificate: &CheckpointCertificate,
     ) {
         let (link, round) = (certificate.link, self.config.get_round(now));
-        let slot_count =
-            self.config.consensus.security_parameter * self.config.consensus.slots_per_block;
+        let timing = self.config.get_block_timing(view.tip());
+        let slot_count = timing.security_parameter * timing.slots_per_block;
         let round_count = self
             .config
             .get_round(self.config.get_slot_start(slot_count));
-        if round <= link.target.round + 1 {
-            if link.target.round + round_count > self.cool_down_end_round {
+        if !self.config.has_round_ended(link.target.round, 1, now) {
+            let nomination_time = self.config.get_round_start(link.target.round);
+            if self.config.get_round(nomination_time) + round_count > self.cool_down_end_round {
                 self.cool_down_end_round = 0;
             }
             return;
@@ -259,16 +265,16 @@ impl Rounds {
 
     /// Returns whether `round` began after the node's start, and before the node had its votes.
     /// The genesis stands in for the votes of round 0.
-    fn check_freshness(&mut self, now: Timestamp, round: Round) -> bool {
-        let config = &self.config;
-        let unobserved_round = self
-            .unobserved_round
-            .get_or_insert(config.get_round(now).max(self.stored_round));
-        let max_clock_offset = Duration::from_millis(config.lane.header_diffusion_ms);
-        if config.get_round_start(round) > now + max_clock_offset {
-            *unobserved_round = round.max(*unobserved_round);
+    fn check_freshness(&mut self, effects: &Effects, round: Round) -> bool {
+        let (now, round_start) = (effects.now, self.config.get_round_start(round));
+        let unobserved_time = self
+            .unobserved_time
+            .get_or_insert(now.max(self.config.get_round_start(self.stored_round)));
+        let max_clock_offset = effects.limits.base.header_diffusion;
+        if round_start > now + max_clock_offset {
+            *unobserved_time = round_start.max(*unobserved_time);
         }
-        round == 0 || round > *unobserved_round
+        round == 0 || round_start > *unobserved_time
     }
 
     /// Counts the round of `checkpoint`, for which a majority voted, if its block is as deep here
@@ -290,7 +296,7 @@ impl Rounds {
                 .is_none_or(|hash| hash == block.state_hash)
             && self
                 .config
-                .is_deep(block.height, view.tip().height + unexecuted_count)
+                .is_deep(block, view.tip().height + unexecuted_count)
             && voters.is_none_or(|(link, seats)| {
                 has_every_majority(&self.config, votes, &self.handover, block, link, seats)
             })
@@ -314,14 +320,16 @@ impl Rounds {
             Some(_) if proofs.has_consecutive_rounds() => state.justified.snapshot_index + 1,
             _ => get_max_snapshot_index(view),
         };
-        let round_slot = config.get_slot(config.get_round_start(round));
-        let cutoff_slot =
-            round_slot.saturating_sub(CUTOFF_DELTA_COUNT * config.consensus.delta_slots);
+        let round_start = config.get_round_start(round);
+        let round_slot = config.get_slot(round_start);
+        let timing = config.get_timing(view.tip().praos.get_parameters(config, round_slot));
+        let cutoff_slot = round_slot.saturating_sub(CUTOFF_DELTA_COUNT * timing.delta_slots);
         let cutoff_height = find_height_in_slot(view, unexecuted_slots, cutoff_slot);
         let blocks = iter::once(&view.confirmed).chain(&view.unconfirmed).rev();
         let chain = blocks.map(|block| Checkpoint::from_block(block, round));
         let link = state.select_link(chain, |checkpoint| {
-            config.is_deep(checkpoint.height, cutoff_height)
+            (view.get_block(checkpoint.height))
+                .is_some_and(|block| config.is_deep(block, cutoff_height))
                 && checkpoint.snapshot_index <= max_snapshot_index
         })?;
         if self.is_reset_vote_due {
@@ -331,9 +339,10 @@ impl Rounds {
         }
         // An adversary that withholds its blocks halves the chain's growth, so a cool-down of fixed
         // duration would permit several reversals within `security_parameter` blocks.
-        let end_height = state.justified.height + config.consensus.security_parameter;
+        let end_height = state.justified.height + timing.security_parameter;
         let is_in_cool_down = self.cool_down_end_round > 0
-            && (round < self.cool_down_end_round || cutoff_height < end_height);
+            && (round_start < config.get_round_start(self.cool_down_end_round)
+                || cutoff_height < end_height);
         Some((link, is_in_cool_down))
     }
 }

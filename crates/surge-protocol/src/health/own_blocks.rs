@@ -6,7 +6,7 @@ use surge_consensus::{BlockHash, ChainConfig, Header, Height, Timestamp};
 use surge_ledger::Slot;
 
 use super::Problem;
-use crate::{ChainView, Metric, metric::list_metrics};
+use crate::{ChainView, Effects, Metric, metric::list_metrics};
 
 /// Time for which a foreign block with this pool's signature is reported.
 const DUPLICATE_REPORT_DURATION: Duration = Duration::from_secs(3_600);
@@ -67,9 +67,14 @@ impl OwnBlocks {
     }
 
     /// Reports a pool that cannot sign, because an earlier process signed with a later time.
-    pub fn find_future_signature(&self, config: &ChainConfig, now: Timestamp) -> Option<Problem> {
+    pub fn find_future_signature(
+        &self,
+        config: &ChainConfig,
+        effects: &Effects,
+    ) -> Option<Problem> {
         // A pool with a correct clock signs at most Δ early, and the floor is the slot after that.
-        (self.start_slot > config.get_slot(now) + config.consensus.delta_slots + 1)
+        (self.start_slot
+            > config.get_slot(effects.now) + effects.limits.base.timing.delta_slots + 1)
             .then_some(Problem::FutureSlotSigned(self.start_slot))
     }
 

@@ -2,10 +2,18 @@
 
 use std::time::Duration;
 
-use surge_consensus::ChainConfig;
+use surge_consensus::{Height, Parameters};
 
 use super::BaseQuantities;
 use crate::TICK_INTERVAL;
+
+/// A peer may fetch the headers of this much chain per second.
+const HEADER_SERVICE_SPAN: Duration = Duration::from_secs(100);
+const MIN_HEADERS_PER_S: u64 = 40;
+/// Headers, of about 1 kB, may take a sixteenth of the uplink for one peer.
+const LINK_BYTES_PER_SERVED_HEADER: u64 = 16_000;
+/// Snapshot sync reaches this far whatever `security_parameter` and the memory budget are.
+const MIN_SNAPSHOT_DISTANCE: Height = 4_320;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ChainLimits {
@@ -23,23 +31,30 @@ pub struct ChainLimits {
     pub draft_lead: Duration,
     /// How long after the start of its slot a block may wait for its draft. It is a part of Δ.
     pub draft_timeout: Duration,
+    /// A peer's requests for headers beyond this rate are dropped.
+    pub headers_per_s: u64,
+    /// The farthest justified block that snapshot sync reaches. All bodies up to it are held in memory.
+    pub max_snapshot_distance: Height,
 }
 
 impl ChainLimits {
-    pub(super) fn new(base: &BaseQuantities, config: &ChainConfig) -> Self {
-        let lane = &config.lane;
+    pub(super) fn new(base: &BaseQuantities, parameters: &Parameters) -> Self {
         Self {
-            flood_window: Duration::from_millis(lane.vote_deadline_ms + lane.header_diffusion_ms)
-                .max(2 * base.delta),
-            recent_block_age: (2 * Duration::from_millis(lane.get_equivocation_wait_ms()))
-                .max(base.delta),
+            flood_window: (base.vote_deadline + base.header_diffusion).max(2 * base.delta),
+            recent_block_age: (2 * base.equivocation_wait).max(base.delta),
             max_prefetch_bytes: base
                 .count_link_bytes(Duration::from_secs(13))
                 .min(base.memory_budget_bytes / 32),
             max_unexecuted_body_bytes: base.memory_budget_bytes / 64,
-            max_execution_lag: Duration::from_millis(lane.vote_deadline_ms),
+            max_execution_lag: base.vote_deadline,
             draft_lead: (base.delta / 5).max(4 * TICK_INTERVAL),
             draft_timeout: (base.delta / 10).max(2 * TICK_INTERVAL),
+            headers_per_s: (HEADER_SERVICE_SPAN.div_duration_f64(base.block_interval) as u64)
+                .min(base.link_bytes_per_s / LINK_BYTES_PER_SERVED_HEADER)
+                .max(MIN_HEADERS_PER_S),
+            max_snapshot_distance: (base.timing.security_parameter)
+                .min(base.memory_budget_bytes / 4 / parameters.max_body_bytes)
+                .max(MIN_SNAPSHOT_DISTANCE),
         }
     }
 }

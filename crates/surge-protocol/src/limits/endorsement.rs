@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use surge_consensus::{ChainConfig, Parameters};
+use surge_consensus::{ChainConfig, Parameters, Timing};
 
 use super::BaseQuantities;
+
+/// Least difference between the indexes of two follow-ups of one anchor that abandon the live branch.
+const MIN_CUT_DISTANCE: u64 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct EndorsementLimits {
@@ -31,14 +34,31 @@ pub struct EndorsementLimits {
 }
 
 impl EndorsementLimits {
+    /// Returns how many indexes after abandoning the live branch an anchor with `parameters` may do so
+    /// again. It bounds how often a producer can have the same data validated again.
+    pub fn get_min_cut_distance(config: &ChainConfig, parameters: &Parameters) -> u16 {
+        let interval_slots =
+            config.count_slots(4 * config.get_timing(parameters).header_diffusion_ms);
+        let distance = interval_slots.div_ceil(config.get_follow_up_slots(parameters));
+        u16::try_from(distance.max(MIN_CUT_DISTANCE)).unwrap_or(u16::MAX)
+    }
+
+    /// Returns how long after the vote deadline a producer still expects a certificate.
+    pub fn get_quorum_grace_period(timing: &Timing) -> Duration {
+        2 * Duration::from_millis(timing.header_diffusion_ms)
+    }
+
     pub(super) fn new(
         base: &BaseQuantities,
         config: &ChainConfig,
         parameters: &Parameters,
     ) -> Self {
-        let header_diffusion = Duration::from_millis(config.lane.header_diffusion_ms);
-        let equivocation_wait = Duration::from_millis(config.lane.get_equivocation_wait_ms());
-        let vote_deadline = Duration::from_millis(config.lane.vote_deadline_ms);
+        let BaseQuantities {
+            header_diffusion,
+            equivocation_wait,
+            vote_deadline,
+            ..
+        } = *base;
         // Each EB costs one vote of every pool, which is wasted if it barely shortens the wait.
         let announcement_spacing =
             Duration::from_millis(config.get_min_commit_age_ms(parameters) / 8);

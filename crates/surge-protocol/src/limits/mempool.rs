@@ -67,7 +67,7 @@ impl MempoolLimits {
                 / TYPICAL_TRANSACTION_BYTES)
                 .clamp(8_000, 32_000),
         };
-        let (lane, block_interval_ms) = (&config.lane, base.block_interval.as_millis() as u64);
+        let (lane, block_interval_ms) = (&base.timing, base.block_interval.as_millis() as u64);
         let body_bytes_per_s = parameters.max_body_bytes * 1_000 / block_interval_ms;
         // A tenth of the link remains for packet headers, blocks and votes.
         let release_bytes_per_s = (base.link_bytes_per_s / 10 * 9)

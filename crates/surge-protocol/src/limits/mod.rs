@@ -1,7 +1,8 @@
-//! Timeouts and capacities, derived from the genesis, the byte budget and the node's settings.
+//! Timeouts and capacities, derived from the timing, the byte budget and the node's settings.
 //!
 //! Each component has one file here, and reads its limits from [`Effects`](crate::Effects). The
-//! node derives them again when its tip changes, because a parameter update can change R.
+//! node derives them again when its tip changes, because a parameter update can change R
+//! and the timing.
 
 mod chain;
 mod diffusion;
@@ -11,7 +12,7 @@ pub(crate) mod sync;
 
 use std::time::Duration;
 
-use surge_consensus::{ChainConfig, Parameters};
+use surge_consensus::{ChainConfig, Parameters, Timing};
 
 pub use self::{
     chain::ChainLimits, diffusion::DiffusionLimits, endorsement::EndorsementLimits,
@@ -39,11 +40,18 @@ pub struct LimitsError {
 /// The quantities from which all limits are derived.
 #[derive(Clone, Copy, Debug)]
 pub struct BaseQuantities {
+    /// Of the tip's epoch. A rule of validity reads that of its own block instead.
+    pub timing: Timing,
     /// Mean time between two ranking blocks.
     pub block_interval: Duration,
     /// Praos's delay bound Δ.
     pub delta: Duration,
     pub checkpoint_round: Duration,
+    /// CIP-164's L_hdr.
+    pub header_diffusion: Duration,
+    /// 3 × L_hdr: the age of an announcement by which voting on it has begun.
+    pub equivocation_wait: Duration,
+    pub vote_deadline: Duration,
     /// R, the refill rate of the byte budget.
     pub budget_rate_bytes_s: u64,
     /// Capacity of the peer link in each direction.
@@ -54,14 +62,18 @@ pub struct BaseQuantities {
 
 impl BaseQuantities {
     fn new(config: &ChainConfig, parameters: &Parameters, settings: &NodeSettings) -> Self {
-        let consensus = &config.consensus;
-        let convert_slots = |count| Duration::from_millis(count * consensus.slot_length_ms);
+        let timing = config.get_timing(parameters);
+        let convert_slots = |count| Duration::from_millis(count * config.consensus.slot_length_ms);
         let default_memory_bytes = (DEFAULT_MEMORY_BUDGET_S * parameters.budget_rate_bytes_s)
             .max(MIN_DEFAULT_MEMORY_BUDGET_BYTES);
         Self {
-            block_interval: convert_slots(consensus.slots_per_block),
-            delta: convert_slots(consensus.delta_slots),
-            checkpoint_round: Duration::from_millis(consensus.checkpoint_round_ms),
+            timing,
+            block_interval: convert_slots(timing.slots_per_block),
+            delta: convert_slots(timing.delta_slots),
+            checkpoint_round: Duration::from_millis(timing.checkpoint_round_ms),
+            header_diffusion: Duration::from_millis(timing.header_diffusion_ms),
+            equivocation_wait: Duration::from_millis(timing.get_equivocation_wait_ms()),
+            vote_deadline: Duration::from_millis(timing.vote_deadline_ms),
             budget_rate_bytes_s: parameters.budget_rate_bytes_s,
             link_bytes_per_s: settings.link_bytes_per_s,
             memory_budget_bytes: settings.memory_budget_bytes.unwrap_or(default_memory_bytes),
@@ -101,7 +113,7 @@ impl ProtocolLimits {
         let base = BaseQuantities::new(config, parameters, settings);
         Self {
             base,
-            chain: ChainLimits::new(&base, config),
+            chain: ChainLimits::new(&base, parameters),
             diffusion: DiffusionLimits::new(&base),
             endorsement: EndorsementLimits::new(&base, config, parameters),
             mempool: MempoolLimits::new(&base, config, parameters),

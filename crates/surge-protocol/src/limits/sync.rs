@@ -12,6 +12,8 @@ const MIN_LAG_BLOCK_COUNT: Height = 3;
 /// The span of blocks, up to the justified one, of which peers may offer a snapshot.
 const SNAPSHOT_CANDIDATE_SPAN: Duration = Duration::from_secs(40);
 const MIN_SNAPSHOT_CANDIDATE_COUNT: usize = 8;
+/// With less, readiness would oscillate whenever a few short rounds fail.
+const MIN_EVIDENCE_LIFETIME: Duration = Duration::from_millis(12_500);
 /// Covers the timeouts of requests to a few unresponsive peers, which no chain's timing shortens.
 const RETRY_ALLOWANCE: Duration = Duration::from_secs(6);
 
@@ -49,7 +51,7 @@ impl SyncLimits {
             max_lag_block_count: count_blocks(MAX_LAG).max(MIN_LAG_BLOCK_COUNT),
             minority_claim_timeout: RETRY_ALLOWANCE + 2 * base.delta,
             majority_claim_timeout: block_timeout + RETRY_ALLOWANCE,
-            evidence_lifetime: base.checkpoint_round * 5 / 2,
+            evidence_lifetime: (base.checkpoint_round * 5 / 2).max(MIN_EVIDENCE_LIFETIME),
             replay_stall_timeout: block_timeout / 2,
             checkpoint_timeout: 4 * base.checkpoint_round + RETRY_ALLOWANCE,
             snapshot_candidate_count: (count_blocks(SNAPSHOT_CANDIDATE_SPAN) as usize)

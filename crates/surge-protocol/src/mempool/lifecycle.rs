@@ -455,7 +455,10 @@ impl Mempool {
         bundle_time: Timestamp,
         ttl_time: Timestamp,
     ) -> bool {
-        let lane = &self.config.lane;
+        let (lane, timing) = (
+            &self.config.lane,
+            self.config.get_block_timing(self.views.chain.tip()),
+        );
         let (horizon, timeout) = (
             self.pool.selection_horizon(),
             self.flow.limits().diffusion_timeout,
@@ -468,6 +471,6 @@ impl Mempool {
         !is_skipped
             && now <= bundle_time + Duration::from_millis(lane.bundle_lifetime_ms)
             // An EB announced just before the TTL may arrive until its vote deadline.
-            && now <= ttl_time + Duration::from_millis(lane.vote_deadline_ms)
+            && now <= ttl_time + Duration::from_millis(timing.vote_deadline_ms)
     }
 }

@@ -140,7 +140,7 @@ impl Node {
             endorsement: Endorsement::new(&effects, config.clone(), view, signing_floor),
             mempool,
             votes: VotePool::new(config.clone()),
-            producer: Producer::new(config.clone(), signing_floor),
+            producer: Producer::new(config.clone(), &limits.base.timing, signing_floor),
             config,
             settings,
             node_key: keys.node_key,
@@ -166,8 +166,7 @@ impl Node {
             self.finality.find_cool_down(),
             self.finality.find_expired_reset(effects.now),
             self.own_blocks.find_problem(effects.now),
-            self.own_blocks
-                .find_future_signature(&self.config, effects.now),
+            self.own_blocks.find_future_signature(&self.config, effects),
             self.sync.backfill.find_problem(effects),
             (self.health.progress).check_quorum(effects, self.finality.justified().round),
             (self.mempool.is_loading_admissions()).then_some(crate::Problem::LoadingAdmissions),
@@ -187,8 +186,8 @@ impl Node {
         let own_stake = (self.settings.relay_addresses.is_empty())
             .then(|| own_pool.map_or(0, |pool| pool.stake));
         let tip_slot = (self.chain.get_adopted_header()).map_or(0, |header| header.slot);
-        let stall_slot =
-            tip_slot + StalledChain::MIN_INTERVAL_COUNT * self.config.consensus.slots_per_block;
+        let stall_slot = tip_slot
+            + StalledChain::MIN_INTERVAL_COUNT * effects.limits.base.timing.slots_per_block;
         let stalled_chain =
             (self.config.get_slot(effects.now) > stall_slot).then(|| StalledChain {
                 tip_time: self.config.get_slot_start(tip_slot),

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{
-    Announcement, AnnouncementId, AppliedBlock, BlockBody, Bundle, ChainConfig, ChainRule, EbData,
-    EbProposal, EpochContext, Header, HeaderDraft, LeaderProof, budget,
+    Anchor, Announcement, AnnouncementId, AppliedBlock, BlockBody, Bundle, ChainConfig, ChainRule,
+    EbData, EbProposal, EpochContext, HeaderDraft, LeaderProof, budget,
 };
 use surge_ledger::{Lane, LedgerState, Slot, Work};
 
@@ -31,7 +31,7 @@ pub enum Draft {
     },
     FollowUp {
         announcement: Announcement,
-        anchor: Header,
+        anchor: Anchor,
         data: Arc<EbData>,
     },
 }
@@ -115,7 +115,7 @@ impl Drafter {
         };
         Some(Draft::FollowUp {
             announcement,
-            anchor: self.tip.header.clone()?,
+            anchor: self.tip.anchors().last()?.clone(),
             data,
         })
     }

@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use surge_consensus::{
     BlockBody, BlockHash, Bundle, ChainConfig, EbData, FollowUp, Header, Height, PoolKeys,
-    Timestamp,
+    Timestamp, Timing,
 };
 use surge_crypto::codec;
 use surge_ledger::Slot;
@@ -81,11 +81,15 @@ pub(crate) struct Producer {
     pub needs_unique_blocks: bool,
     /// Each with the time at which a follow-up is due, or a block is signed with an incomplete draft.
     tasks: BTreeMap<Slot, (Task, Timestamp)>,
+    /// The slots that the pool leads within the gap after the tip, each with its deadline. An earlier
+    /// sibling may replace that tip until then.
+    blocked_slots: BTreeMap<Slot, Timestamp>,
     /// The height of the last signed block, and until when the next one waits for its adoption.
     last_block: (Height, Timestamp),
     unwritten: VecDeque<(WriteTicket, Product)>,
     forged_count: u64,
     lost_slot_count: u64,
+    gap_skipped_count: u64,
     lag_empty_count: u64,
     late_draft_count: u64,
     max_draft_duration: Duration,
@@ -93,11 +97,13 @@ pub(crate) struct Producer {
 
 impl Producer {
     /// Creates a producer that signs for no slot that began at or before `signing_floor`.
-    pub fn new(config: Arc<ChainConfig>, signing_floor: Timestamp) -> Self {
+    pub fn new(config: Arc<ChainConfig>, timing: &Timing, signing_floor: Timestamp) -> Self {
         Self {
             checked_slot: config.get_slot(signing_floor),
             checked_follow_up_slot: config
-                .get_slot(signing_floor + get_announcement_margin(&config)),
+                .get_slot(signing_floor + get_announcement_margin(timing)),
+            blocked_slots: BTreeMap::new(),
+            gap_skipped_count: 0,
             announces_early: false,
             needs_unique_blocks: false,
             peer_clock_lead: Duration::ZERO,
@@ -125,26 +131,35 @@ impl Producer {
     pub fn handle_tick(&mut self, effects: &mut Effects, sources: Sources, keys: &mut PoolKeys) {
         let (limits, current_slot) = (effects.limits.chain, self.config.get_slot(effects.now));
         let parameters = &sources.chain.get_adopted_praos_state().context().parameters;
+        let timing = self.config.get_timing(parameters);
         self.announces_early = self.config.is_execution_deferred(parameters)
-            && (self.peer_clock_lead > get_announcement_margin(&self.config) * 4 / 5
+            && (self.peer_clock_lead > get_announcement_margin(&timing) * 4 / 5
                 || effects.jobs.is_cpu_scarce() && self.own_clock_lead < limits.draft_lead);
         let horizon = effects.now + limits.draft_lead;
         // A block that is later than Δ would only cause a fork.
         self.checked_slot = self
             .checked_slot
-            .max(current_slot.saturating_sub(self.config.consensus.delta_slots));
+            .max(current_slot.saturating_sub(timing.delta_slots));
+        for (slot, deadline) in mem::take(&mut self.blocked_slots) {
+            if effects.now > deadline {
+                self.gap_skipped_count += 1;
+                continue;
+            }
+            let task = self.start_block(effects, sources, keys, slot, deadline);
+            self.tasks.extend(task.map(|task| (slot, (task, deadline))));
+        }
         while self.checked_slot < self.config.get_slot(horizon) {
             self.checked_slot += 1;
             let (slot, deadline) = (self.checked_slot, horizon + limits.draft_timeout);
             let task = self.start_block(effects, sources, keys, slot, deadline);
             self.tasks.extend(task.map(|task| (slot, (task, deadline))));
         }
-        let lead = get_announcement_margin(&self.config) * self.announces_early.into();
+        let lead = get_announcement_margin(&timing) * self.announces_early.into();
         // Where the equivocation wait counts from the receipt, a finished draft does not wait for its slot.
         let draft_lead = limits.draft_lead * self.config.is_wait_from_receipt(parameters).into();
         // A clock that is ahead already sends early, and voters abstain beyond L_hdr.
         let signing_lead = (draft_lead.saturating_sub(self.own_clock_lead))
-            .clamp(lead, get_announcement_margin(&self.config));
+            .clamp(lead, get_announcement_margin(&timing));
         self.checked_follow_up_slot = self
             .checked_follow_up_slot
             .max(current_slot.saturating_sub(1));
@@ -273,7 +288,7 @@ impl Producer {
         due_time: Timestamp,
     ) -> Option<Task> {
         if !effects.readiness.may_sign()
-            || effects.now > self.get_follow_up_deadline(slot)
+            || effects.now > self.get_follow_up_deadline(effects, slot)
             || task.parent_hash != sources.chain.get_adopted_point().hash
         {
             return None;
@@ -286,8 +301,8 @@ impl Producer {
     }
 
     /// An announcement that reaches the voters late fails, and so do its descendants.
-    fn get_follow_up_deadline(&self, slot: Slot) -> Timestamp {
-        self.config.get_slot_start(slot) + get_announcement_margin(&self.config)
+    fn get_follow_up_deadline(&self, effects: &Effects, slot: Slot) -> Timestamp {
+        self.config.get_slot_start(slot) + get_announcement_margin(&effects.limits.base.timing)
     }
 
     /// Signs and stores `draft`. Returns whether the KES key could sign it.
@@ -364,6 +379,8 @@ impl Producer {
             forged_blocks_total: self.forged_count,
             /// Slots that this pool led, whether or not it forged
             leader_slots_total: self.forged_count + self.lost_slot_count,
+            /// Elections that this pool won within the minimum gap after the tip, which permit no block
+            gap_skipped_slots_total: self.gap_skipped_count,
             /// Own blocks that are empty because their parent was not executed
             lag_empty_blocks_total: self.lag_empty_count,
             /// Own blocks that were signed before selection had finished
@@ -375,6 +392,6 @@ impl Producer {
 }
 
 /// Returns how early or late a follow-up may be sent. The rest of L_hdr is left for its diffusion.
-fn get_announcement_margin(config: &ChainConfig) -> Duration {
-    Duration::from_millis(config.lane.header_diffusion_ms / 2)
+fn get_announcement_margin(timing: &Timing) -> Duration {
+    Duration::from_millis(timing.header_diffusion_ms / 2)
 }

@@ -71,9 +71,10 @@ impl Task {
 }
 
 impl Producer {
-    /// Returns `None` if the pool does not lead `slot` on the adopted chain.
+    /// Returns `None` if the pool does not lead `slot` on the adopted chain, or if the tip's gap
+    /// covers that slot. The latter is checked again until `deadline`.
     pub(super) fn start_block(
-        &self,
+        &mut self,
         effects: &mut Effects,
         sources: Sources,
         keys: &PoolKeys,
@@ -87,11 +88,14 @@ impl Producer {
         if parent.is_some_and(|parent| parent.slot >= slot) {
             return None;
         }
-        let context = chain
-            .get_adopted_praos_state()
-            .get_epoch_context(&self.config, slot)?;
+        let praos = chain.get_adopted_praos_state();
+        let context = praos.get_epoch_context(&self.config, slot)?;
         let mut leader_proof =
             evaluate_leadership(&self.config, &context, &keys.pool_id, &keys.vrf, slot)?;
+        if slot < praos.get_min_child_slot(&self.config.get_timing(&context.parameters)) {
+            self.blocked_slots.insert(slot, deadline);
+            return None;
+        }
         if self.needs_unique_blocks {
             leader_proof.randomize_proof(&context, &keys.vrf, slot, effects.rng.random());
         }
@@ -152,19 +156,18 @@ impl Producer {
         {
             return None;
         }
-        let interval_slots = self
-            .config
-            .count_slots(self.config.lane.follow_up_interval_ms);
-        let index = u16::try_from(slot.checked_sub(tip.slot)? / interval_slots).ok()?;
-        if index == 0 || self.config.get_announcement_slot(tip.slot, index) != slot {
+        let context = tip.praos.context().clone();
+        let interval_slots = self.config.get_follow_up_slots(&context.parameters);
+        let age_slots = slot.checked_sub(tip.slot)?;
+        let index = u16::try_from(age_slots / interval_slots).ok()?;
+        if index == 0 || !age_slots.is_multiple_of(interval_slots) {
             return None;
         }
-        let context = tip.praos.context().clone();
         let plan =
             sources
                 .endorsement
                 .plan_follow_up(effects.now, &context.parameters, slot, index)?;
-        let deadline = self.get_follow_up_deadline(slot);
+        let deadline = self.get_follow_up_deadline(effects, slot);
         let drafter = self.create_drafter(effects, sources, context, slot, deadline);
         task.spawn_job(effects, drafter, EB_SELECTION, move |drafter| {
             drafter.draft_follow_up(plan, index)

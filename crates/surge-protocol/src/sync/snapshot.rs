@@ -255,7 +255,9 @@ impl SnapshotSync {
     /// After a round without a checkpoint, replay resumes beside the attempt, because the quorum that
     /// must finalize the snapshot may need this pool's vote.
     fn select_replay_mode(&self, now: Timestamp, finality: &Finality) -> ReplayMode {
-        let has_missed_round = self.config.get_round(now) > finality.justified().round + 1;
+        let has_missed_round = self
+            .config
+            .has_round_ended(finality.justified().round, 1, now);
         match &self.attempt {
             Some(attempt)
                 if has_missed_round && attempt.target.height > get_covered_height(finality) =>
@@ -276,9 +278,12 @@ impl SnapshotSync {
     /// Returns the greatest height whose snapshot the checkpoints can be expected to vouch for.
     fn get_max_target_height(&self, now: Timestamp, finality: &Finality) -> Height {
         let justified = finality.justified();
-        match self.config.get_round(now) <= justified.round + MAX_CHECKPOINT_AGE_ROUNDS {
-            true => justified.height,
-            false => get_covered_height(finality),
+        match self
+            .config
+            .has_round_ended(justified.round, MAX_CHECKPOINT_AGE_ROUNDS, now)
+        {
+            true => get_covered_height(finality),
+            false => justified.height,
         }
     }
 }

@@ -137,7 +137,10 @@ impl SyncStatus {
             let has_best_chain = !claims.is_any_ahead && !chain.is_restoring()
                 || idle_time >= limits.minority_claim_timeout;
             // Otherwise the node would report as `included` what it may have confirmed before.
-            let is_confirmed = self.config.is_deep(finality.finalized().height, tip.height);
+            let is_confirmed = (chain.view().get_block(finality.finalized().height))
+                .map_or(finality.finalized().height < tip.height, |block| {
+                    self.config.is_deep(block, tip.height)
+                });
             (claims.has_preferred_count || now >= self.isolated_time + PEER_WAIT)
                 && !chain.is_confirming()
                 // Adoption does not suffice, because the node would answer from an older state.

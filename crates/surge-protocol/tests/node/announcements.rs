@@ -19,8 +19,8 @@ fn earns_vote(
     let mut harness = Harness::new(ChainRule::Pipelined);
     send_empty_block(&mut harness);
     let config = harness.network.config.clone();
-    let slot = config.get_announcement_slot(harness.get_tip().slot, 1);
-    let min_ttl = slot + config.count_slots(11_000) + 12 * config.consensus.slots_per_block;
+    let slot = config.get_announcement_slot(&config.initial_parameters, harness.get_tip().slot, 1);
+    let min_ttl = slot + config.count_slots(11_000) + 12 * config.initial_timing.slots_per_block;
     let data = create_data(&harness, min_ttl);
     harness.serve_endorser_block(&data);
     let mut proposal = harness.network.create_proposal(&data);

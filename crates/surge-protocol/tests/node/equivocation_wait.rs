@@ -31,7 +31,11 @@ fn send_early_follow_up(harness: &mut Harness, lead_ms: u64) -> (AnnouncementId,
     harness.serve_endorser_block(&data);
     let follow_up = harness.sign_follow_up(8, None, harness.network.create_proposal(&data));
     let (id, config) = (follow_up.announcement().id(), &harness.network.config);
-    let slot_start = config.get_slot_start(config.get_announcement_slot(harness.get_tip().slot, 8));
+    let slot_start = config.get_slot_start(config.get_announcement_slot(
+        &config.initial_parameters,
+        harness.get_tip().slot,
+        8,
+    ));
     harness.run_until(slot_start - Duration::from_millis(lead_ms));
     harness.send_message(EndorsementMessage::FollowUp(follow_up));
     (id, slot_start)
@@ -198,7 +202,12 @@ fn forge_follow_up(harness: &mut Harness, index: u16) -> (ForgedBlock, FollowUp)
         proposal: network.create_proposal(&data),
     };
     let mut keys = network.get_pool_keys(network.find_issuer(&block.header));
-    let follow_up = FollowUp::sign(&network.config, announcement, &block.header, &mut keys);
+    let follow_up = FollowUp::sign(
+        &network.config,
+        announcement,
+        &network.create_anchor(&block.header),
+        &mut keys,
+    );
     (block, follow_up.unwrap())
 }
 
@@ -232,13 +241,13 @@ fn superseded_follow_up_earns_no_vote_although_the_tip_names_it() {
         let (block, follow_up) = forge_follow_up(&mut harness, 20);
         harness.send_block(&block);
         let config = harness.network.config.clone();
-        let slot = config.get_announcement_slot(block.header.slot, 20);
+        let slot = config.get_announcement_slot(&config.initial_parameters, block.header.slot, 20);
         let content = BlockContent {
             eb_tip: Some(follow_up.announcement().id()),
             ..BlockContent::default()
         };
         let child = harness.forge_block(&harness.get_tip(), content);
-        assert!(child.header.slot + 2 * config.consensus.delta_slots < slot);
+        assert!(child.header.slot + 2 * config.initial_timing.delta_slots < slot);
         if !is_child_late {
             harness.send_block(&child);
         }

@@ -33,7 +33,8 @@ pub struct Harness {
     /// The clock messages that the node sent. The scripted peer answers none.
     pub clock_messages: Vec<ClockMessage>,
     pub job_names: Vec<&'static str>,
-    /// If set, it receives the `validate_eb` jobs, which then do not run.
+    pub held_job_name: &'static str,
+    /// If set, it receives the jobs of `held_job_name`, which then do not run.
     pub held_validations: Option<Vec<surge_protocol::Job>>,
     pub readiness: Readiness,
     pub signing_record: SigningRecord,
@@ -153,6 +154,7 @@ impl Harness {
             chain_messages: Vec::new(),
             clock_messages: Vec::new(),
             job_names: Vec::new(),
+            held_job_name: "validate_eb",
             held_validations: None,
             last_signed_slot: None,
             readiness: Readiness::default(),
@@ -313,7 +315,7 @@ impl Harness {
 
     /// Returns the index of the follow-up that is due `age_s` after its anchor.
     pub fn get_follow_up_index(&self, age_s: u16) -> u16 {
-        (u64::from(age_s) * 1_000 / self.network.config.lane.follow_up_interval_ms) as u16
+        (u64::from(age_s) * 1_000 / self.network.config.initial_timing.follow_up_interval_ms) as u16
     }
 
     /// Signs a follow-up of the tip.
@@ -331,14 +333,23 @@ impl Harness {
             proposal,
         };
         let mut keys = network.get_pool_keys(network.find_issuer(&anchor));
-        FollowUp::sign(&network.config, announcement, &anchor, &mut keys).unwrap()
+        FollowUp::sign(
+            &network.config,
+            announcement,
+            &network.create_anchor(&anchor),
+            &mut keys,
+        )
+        .unwrap()
     }
 
     /// Waits for the slot of a signed follow-up of the tip and floods it.
     pub fn send_in_slot(&mut self, follow_up: FollowUp) {
         let config = &self.network.config;
-        let slot =
-            config.get_announcement_slot(self.get_tip().slot, follow_up.announcement().index);
+        let slot = config.get_announcement_slot(
+            &config.initial_parameters,
+            self.get_tip().slot,
+            follow_up.announcement().index,
+        );
         self.run_until(config.get_slot_start(slot));
         self.send_message(EndorsementMessage::FollowUp(follow_up));
     }
@@ -431,7 +442,9 @@ impl Harness {
 
     fn handle_node_output(&mut self, output: Output) -> Option<Event> {
         match output {
-            Output::Job(job) if job.name == "validate_eb" && self.held_validations.is_some() => {
+            Output::Job(job)
+                if job.name == self.held_job_name && self.held_validations.is_some() =>
+            {
                 self.held_validations.as_mut()?.push(job)
             }
             Output::Job(job) => {

@@ -13,6 +13,7 @@ mod health;
 mod history_reset;
 mod known_issues;
 mod malformed;
+mod minimum_gap;
 mod nomination;
 mod proof_search;
 mod readiness;

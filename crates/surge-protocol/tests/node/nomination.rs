@@ -24,7 +24,8 @@ pub fn certify_last_vote(harness: &mut Harness) -> CheckpointLink {
 fn withheld_certificate_reverts_no_chain_that_leads_by_more_than_the_nominee_weight() {
     for (lead, is_reverted) in [(NOMINEE_WEIGHT, true), (NOMINEE_WEIGHT + 1, false)] {
         let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
-            genesis.consensus.security_parameter = 100
+            genesis.consensus.security_parameter = 100;
+            genesis.consensus.allow_weak_settlement = true;
         });
         let genesis = harness.get_tip();
         let blocks = harness.create_fork(&genesis, 21);
@@ -180,7 +181,7 @@ fn votes_with_and_without_the_nominee_are_evidence_together_and_reveal_a_cool_do
         ))));
         let config = harness.network.config.clone();
         harness.run_until(config.get_round_start(link.target.round + 2));
-        harness.run_for_ms(config.consensus.checkpoint_round_ms / 2 + 100);
+        harness.run_for_ms(config.initial_timing.checkpoint_round_ms / 2 + 100);
         assert_eq!(harness.readiness.problems(), [Problem::NoMajorityEvidence]);
 
         let renewal = *harness.voted_links.last().unwrap();

@@ -461,7 +461,7 @@ fn body_with_an_out_of_order_commit_needs_no_eb_in_replay_or_backfill() {
             min_slot: parent.slot
                 + network
                     .config
-                    .count_slots(network.config.lane.follow_up_interval_ms),
+                    .count_slots(network.config.initial_timing.follow_up_interval_ms),
             commits: vec![(commit, EbInput::Data(data))],
             ..BlockContent::default()
         };

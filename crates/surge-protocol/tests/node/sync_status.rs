@@ -80,7 +80,7 @@ impl Harness {
     }
 
     pub fn run_rounds(&mut self, round_count: u64) {
-        self.run_for_ms(round_count * self.network.config.consensus.checkpoint_round_ms);
+        self.run_for_ms(round_count * self.network.config.initial_timing.checkpoint_round_ms);
     }
 
     fn send_from_peer(&mut self, peer: PeerId, message: impl Into<Message>) {

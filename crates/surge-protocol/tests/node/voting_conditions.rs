@@ -61,7 +61,13 @@ fn live_eb_and_its_child_get_votes_only_after_the_position_of_the_last_committed
             let announcement = Announcement {
                 anchor: anchor.hash(),
                 index: (1..u16::MAX)
-                    .find(|&index| network.config.get_announcement_slot(anchor.slot, index) > slot)
+                    .find(|&index| {
+                        network.config.get_announcement_slot(
+                            &network.config.initial_parameters,
+                            anchor.slot,
+                            index,
+                        ) > slot
+                    })
                     .unwrap(),
                 parent: Some(get_announcement_id(&committed)),
                 proposal: network.create_proposal(&data),
@@ -70,8 +76,13 @@ fn live_eb_and_its_child_get_votes_only_after_the_position_of_the_last_committed
             content.eb_tip = Some(id);
             extend_chain(&mut harness, content);
             let mut keys = network.get_pool_keys(network.find_issuer(anchor));
-            let follow_up =
-                FollowUp::sign(&network.config, announcement, anchor, &mut keys).unwrap();
+            let follow_up = FollowUp::sign(
+                &network.config,
+                announcement,
+                &network.create_anchor(anchor),
+                &mut keys,
+            )
+            .unwrap();
             harness.serve_endorser_block(&data);
             harness.send_message(EndorsementMessage::FollowUp(follow_up));
             let child_id =

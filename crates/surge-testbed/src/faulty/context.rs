@@ -7,7 +7,9 @@ use std::{
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use surge_consensus::{ChainConfig, EbHash, EbProposal, EbReference, NodeKeys, Timestamp};
+use surge_consensus::{
+    Anchor, ChainConfig, EbHash, EbProposal, EbReference, Header, NodeKeys, Timestamp, Timing,
+};
 use surge_crypto::Hash32;
 use surge_protocol::{
     BranchView, ChainView, Event, Message, Notification, Output, PeerId, Priority,
@@ -102,6 +104,22 @@ impl Context {
                 priority,
                 message: message.clone(),
             }));
+    }
+
+    /// Pairs `header`, a child of the tip or of a block of its epoch, with its context.
+    pub fn create_anchor(&self, header: &Header) -> Option<Anchor> {
+        let praos = &self.view.as_ref()?.tip().praos;
+        Some(Anchor {
+            header: header.clone(),
+            context: praos.get_epoch_context(&self.config, header.slot)?,
+        })
+    }
+
+    /// Returns the timing of the tip's epoch.
+    pub fn get_timing(&self) -> Timing {
+        (self.view.as_ref()).map_or(self.config.initial_timing, |view| {
+            self.config.get_block_timing(view.tip())
+        })
     }
 
     pub fn count_action(&mut self, action: &'static str) {

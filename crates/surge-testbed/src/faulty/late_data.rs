@@ -79,12 +79,13 @@ impl Behavior for LateData {
         else {
             return Some(event);
         };
-        let deadline_bytes =
-            config.initial_parameters.budget_rate_bytes_s * config.lane.vote_deadline_ms / 1_000;
+        let deadline_bytes = config.initial_parameters.budget_rate_bytes_s
+            * config.initial_timing.vote_deadline_ms
+            / 1_000;
         let max_bytes = deadline_bytes * context.rng.random_range(DEADLINE_PERCENT_RANGE) / 100;
         if unseen::extend_endorser_block(context, &Content::Padding, draft, max_bytes).is_some() {
             self.next_attack_time =
-                context.now + Duration::from_millis(config.lane.vote_deadline_ms);
+                context.now + Duration::from_millis(config.initial_timing.vote_deadline_ms);
             context.count_action("unseen_eb");
         }
         Some(event)

@@ -39,7 +39,7 @@ impl LateEquivocation {
         let (config, view) = (context.config.clone(), context.view.clone()?);
         let holds_original = context.rng.random();
         let deadline_ms = match holds_original {
-            true => config.lane.header_diffusion_ms,
+            true => config.initial_timing.header_diffusion_ms,
             false => config.get_min_vote_age_ms(&view.tip().praos.context().parameters) + 200,
         };
         let delay_ms = deadline_ms.saturating_sub(context.rng.random_range(LEAD_MS_RANGE));

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, time::Duration};
 use indexmap::IndexMap;
 use rand::{Rng, seq::IteratorRandom};
 use surge_consensus::{
-    Announcement, AnnouncementId, Bundle, FollowUp, Header, Timestamp, Vote, VoteSubject,
+    Anchor, Announcement, AnnouncementId, Bundle, FollowUp, Timestamp, Vote, VoteSubject,
 };
 use surge_crypto::{Hash32, ed25519};
 use surge_ledger::{Address, OutputReference, TransactionBuilder, TransactionId, Value};
@@ -38,7 +38,7 @@ pub struct Spam {
     /// The first votes that the node signed.
     old_votes: Vec<(VoteSubject, Vote)>,
     /// The node's blocks, oldest first.
-    anchors: VecDeque<Header>,
+    anchors: VecDeque<Anchor>,
 }
 
 impl Behavior for Spam {
@@ -70,10 +70,10 @@ impl Behavior for Spam {
         Some(event)
     }
 
-    fn observe_output(&mut self, _context: &Context, output: &Output) {
+    fn observe_output(&mut self, context: &Context, output: &Output) {
         match output {
             Output::Notify(Notification::BlockForged(header)) => {
-                self.anchors.push_back(header.clone())
+                self.anchors.extend(context.create_anchor(header))
             }
             Output::Write { records, .. } if self.old_votes.len() < MAX_RETAINED_COUNT => {
                 if let [Record::Signed { bytes, .. }] = records.as_slice()
@@ -124,12 +124,10 @@ impl Spam {
     fn send_stale_announcement(&mut self, context: &mut Context) -> Option<()> {
         let config = context.config.clone();
         let index = context.rng.random_range(1..=4);
-        let get_age_ms = |anchor: &Header| {
+        let get_age_ms = |anchor: &Anchor| {
             context
                 .now
-                .duration_since(
-                    config.get_slot_start(config.get_announcement_slot(anchor.slot, index)),
-                )
+                .duration_since(config.get_slot_start(anchor.get_announcement_slot(&config, index)))
                 .as_millis() as u64
         };
         self.anchors
@@ -137,11 +135,11 @@ impl Spam {
         let anchor = self
             .anchors
             .front()
-            .filter(|anchor| get_age_ms(anchor) > config.lane.vote_deadline_ms)?;
+            .filter(|anchor| get_age_ms(anchor) > config.initial_timing.vote_deadline_ms)?;
         let announcement = Announcement {
-            anchor: anchor.hash(),
+            anchor: anchor.header.hash(),
             index,
-            parent: anchor.eb_tip,
+            parent: anchor.header.eb_tip,
             proposal: context.create_spam_proposal(),
         };
         let follow_up =

@@ -46,11 +46,9 @@ impl StalePosition {
             context.keys.pool.clone()?,
         );
         let parent = match body.commits().last() {
-            Some(EbCommit { announcement, .. }) => CommittedEb::new(
-                config,
-                &tip.get_anchor(&announcement.anchor)?.header,
-                announcement,
-            ),
+            Some(EbCommit { announcement, .. }) => {
+                CommittedEb::new(config, tip.get_anchor(&announcement.anchor)?, announcement)
+            }
             None => tip.last_committed_eb?,
         };
         let (parent_height, _) = parent.position?;
@@ -58,13 +56,8 @@ impl StalePosition {
             anchor.header.issuer() == keys.pool_id && anchor.header.height < parent_height
         })?;
         let (index, slot) = (1..u16::MAX)
-            .map(|index| {
-                (
-                    index,
-                    config.get_announcement_slot(anchor.header.slot, index),
-                )
-            })
-            .find(|&(_, slot)| slot >= header.slot + config.consensus.delta_slots)?;
+            .map(|index| (index, anchor.get_announcement_slot(config, index)))
+            .find(|&(_, slot)| slot >= header.slot + config.initial_timing.delta_slots)?;
 
         let limits = (MAX_EB_BYTES, Work::MAX);
         let (bundles, work) = build_bundles(
@@ -101,9 +94,9 @@ impl StalePosition {
             },
         };
         let id = announcement.id();
-        let follow_up = FollowUp::sign(config, announcement, &anchor.header, &mut keys).ok()?;
-        let deadline =
-            config.get_slot_start(slot) + Duration::from_millis(config.lane.header_diffusion_ms);
+        let follow_up = FollowUp::sign(config, announcement, anchor, &mut keys).ok()?;
+        let deadline = config.get_slot_start(slot)
+            + Duration::from_millis(config.initial_timing.header_diffusion_ms);
         self.follow_ups.insert(id, (follow_up, deadline));
         (header.eb_tip, header.proposal) = (Some(id), None);
         *data = Some(stale_data);

@@ -152,7 +152,7 @@ pub(super) fn extend_endorser_block(
             anchor,
             data,
         } => (
-            config.get_announcement_slot(anchor.slot, announcement.index),
+            anchor.get_announcement_slot(config, announcement.index),
             &mut announcement.proposal,
             data,
         ),

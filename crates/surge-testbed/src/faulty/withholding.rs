@@ -72,7 +72,7 @@ impl Behavior for DataWithholding {
             let delay = Duration::from_millis(
                 context
                     .rng
-                    .random_range(0..context.config.lane.vote_deadline_ms),
+                    .random_range(0..context.config.initial_timing.vote_deadline_ms),
             );
             self.release_times.insert(data.manifest.hash(), now + delay);
             context.count_action("delayed_manifest");

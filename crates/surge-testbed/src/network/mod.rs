@@ -12,10 +12,10 @@ use anyhow::{Context, Result};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::{
-    ChainConfig, ChainRule, GeneratedPool, Genesis, NodeKeys, Timestamp, generate_pool,
+    ChainConfig, ChainRule, GeneratedPool, Genesis, NodeKeys, Timestamp, Timing, generate_pool,
 };
 use surge_crypto::{Hash32, ed25519};
-use surge_ledger::{Coin, GenesisPool, LedgerGenesis, PoolId};
+use surge_ledger::{Coin, GenesisPool, LedgerGenesis, PoolId, Slot};
 
 use self::faults::plan_fault;
 use crate::{
@@ -53,6 +53,8 @@ pub struct NetworkPlan {
     /// The equivocation wait of epoch 0.
     pub min_vote_age_ms: u64,
     genesis: Genesis,
+    /// The timing of `chain.timing_change`, with its first slot.
+    changed_timing: Option<(Slot, Timing)>,
 }
 
 impl NetworkPlan {
@@ -82,6 +84,8 @@ impl NetworkPlan {
         );
         scenario.chain.apply_overrides(&mut genesis);
         let config = genesis.build_config().context("invalid [chain] table")?;
+        let changed_timing = (scenario.chain.compute_changed_timing(&config))
+            .context("invalid [chain.timing_change] table")?;
         let load = complete_load(scenario, &genesis, &nodes, &faults)?;
         let workload = Workload::new(&load, scenario.seed, node_count)?;
         anyhow::ensure!(
@@ -94,6 +98,7 @@ impl NetworkPlan {
             nodes,
             faults,
             workload: Arc::new(workload),
+            changed_timing,
             min_vote_age_ms: config.get_min_vote_age_ms(&genesis.parameters),
             genesis,
         })
@@ -139,6 +144,14 @@ impl NetworkPlan {
     /// The genesis, with a start time of 0.
     pub fn genesis(&self) -> &Genesis {
         &self.genesis
+    }
+
+    /// Returns the timing that the scenario schedules for `slot`.
+    pub fn get_timing(&self, slot: Slot) -> Timing {
+        match self.changed_timing {
+            Some((first_slot, timing)) if slot >= first_slot => timing,
+            _ => self.genesis.get_timing(),
+        }
     }
 
     /// The mean time between two ranking blocks.
@@ -208,7 +221,8 @@ fn complete_load(
     faults: &[FaultRecord],
 ) -> Result<LoadConfig> {
     let mut load = scenario.load.clone();
-    if let Some(epoch) = scenario.chain.upgrade_epoch {
+    let proposals = scenario.chain.list_proposals(genesis);
+    if !proposals.is_empty() {
         let pools = genesis
             .ledger
             .pools
@@ -216,7 +230,7 @@ fn complete_load(
             .zip(nodes)
             .map(|(pool, node)| (pool.id, node.cold_key.clone()));
         load.upgrade = Upgrade {
-            epoch,
+            proposals,
             pools: pools.collect(),
         };
     }

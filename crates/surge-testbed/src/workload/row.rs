@@ -50,7 +50,7 @@ pub enum RowKind {
     Position,
     /// A market's oracle publishes a price.
     Price,
-    /// A pool endorses the upgrade of `chain.upgrade_epoch`.
+    /// A pool endorses `chain.upgrade_epoch` or `chain.timing_change`.
     #[serde(skip_deserializing)]
     Endorsement,
 }

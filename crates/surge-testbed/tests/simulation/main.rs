@@ -8,6 +8,7 @@ mod exchange;
 mod faults;
 mod fee_war;
 mod known_issues;
+mod minimum_gap;
 mod regressions;
 mod report;
 mod run;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use surge_api::types::{Pool, StakeReport};
-use surge_consensus::{NodeKeys, Parameters};
+use surge_api::types::{Pool, StakeReport, TimingReport};
+use surge_consensus::{NodeKeys, Parameters, TIMING_PREFIX};
 use surge_crypto::{codec, ed25519};
 use surge_ledger::{
     Coin, Credential, Epoch, JOINT_ENDORSEMENT_LABEL, Margin, ParameterProposal, PoolParameters,
@@ -334,9 +334,15 @@ async fn endorse_proposal(proposal: ParameterProposal, signers: Signers) -> Resu
     // The changes apply on top of any that are already scheduled.
     let path = format!("/v1/parameters?slot={deadline}");
     let parameters: Parameters = wallet.api.get_json(&path).await?;
-    let version = parameters
-        .apply_changes(&proposal.changes)?
-        .protocol_version;
+    // Only a node that can change the timing has this route.
+    let changed = match (proposal.changes.keys()).any(|name| name.starts_with(TIMING_PREFIX)) {
+        true => {
+            let report: TimingReport = wallet.api.get_json("/v1/timing").await?;
+            parameters.apply_proposal(&report.constraints, &proposal.changes)?
+        }
+        false => parameters.apply_changes(&proposal.changes)?,
+    };
+    let version = changed.protocol_version;
     ensure!(
         version.is_supported(),
         "protocol_version={version} would stop every node of this release, which implements versions up to {}; Cardano's version is ledger.protocol_version",

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use surge_api::types;
-use surge_consensus::{Committee, EpochContext, Genesis, StakeDistribution, evaluate_leadership};
+use surge_consensus::{
+    Committee, EpochContext, Genesis, Parameters, StakeDistribution, evaluate_leadership,
+};
 use surge_ledger::PoolStake;
 use surge_node::read_json;
 
@@ -32,11 +34,12 @@ impl ScheduleCommand {
         let config = read_json::<Genesis>(&self.genesis)?.build_config()?;
         let (keys, api) = (self.pool.read_secrets()?.keys, self.node.connect()?);
         report_problems(&api).await;
-        let (status, stake) = loop {
+        let (status, stake, parameters) = loop {
             let stake: types::StakeReport = api.get_json("/v1/stake").await?;
+            let parameters: Parameters = api.get_json("/v1/parameters").await?;
             let status = api.get_status().await?;
             if stake.epoch == status.epoch {
-                break (status, stake);
+                break (status, stake, parameters);
             }
         };
         ensure!(
@@ -68,7 +71,7 @@ impl ScheduleCommand {
             nonce: stake.nonce,
             stake: Arc::new(StakeDistribution::new(stakes.collect())),
             committee: Arc::new(Committee::new(&[], 0)),
-            parameters: config.initial_parameters.clone(),
+            parameters: Arc::new(parameters),
         };
         let slot_count = config.count_slots(1_000 * u64::from(self.duration_s));
         let slots = (status.current_slot + 1..=status.current_slot + slot_count)

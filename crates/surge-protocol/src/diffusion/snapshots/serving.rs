@@ -44,7 +44,7 @@ impl Diffusion {
         }
         // A snapshot flattens its block's state, and each newer block would keep that copy for long.
         // No checkpoint is that shallow.
-        let depth = self.config.consensus.confirmation_depth;
+        let depth = effects.limits.base.timing.confirmation_depth;
         let block = (self.view.get_block(point.height))
             .filter(|block| block.height + depth <= self.view.tip().height);
         if let Some(block) = block.filter(|block| block.hash == point.hash && !exchange.is_creating)

@@ -190,8 +190,13 @@ fn follow_ups_are_a_second_apart_while_certificates_need_polling() {
         fixture.certify_eb(id);
         let endorsement = &fixture.endorsement;
         let parent = &endorsement.graph.entries[&id];
-        let slots =
-            [1, 2].map(|index| endorsement.config.get_announcement_slot(parent.slot, index));
+        let slots = [1, 2].map(|index| {
+            parent.slot
+                + index
+                    * endorsement
+                        .config
+                        .get_follow_up_slots(&parent.anchor.context.parameters)
+        });
         assert_eq!(
             slots.map(|slot| endorsement.is_successor_due(parent, slot)),
             expected
@@ -233,5 +238,5 @@ fn eb_is_small_enough_for_a_voter_that_lacks_all_of_it() {
     let plan = endorsement.plan_block(config.get_slot_start(1), &config.initial_parameters, 1);
     let link_bytes_per_s = crate::NodeSettings::default().link_bytes_per_s;
     let transfer_ms = plan.announcement.unwrap().available_bytes * 1_000 / link_bytes_per_s;
-    assert_eq!(transfer_ms, config.lane.vote_deadline_ms / 3);
+    assert_eq!(transfer_ms, config.initial_timing.vote_deadline_ms / 3);
 }

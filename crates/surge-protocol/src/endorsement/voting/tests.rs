@@ -9,7 +9,8 @@
 use std::time::Duration;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use surge_consensus::{ChainRule, LaneTiming, Timestamp};
+use surge_consensus::{ChainRule, Genesis, Timestamp, Timing};
+use surge_ledger::LedgerGenesis;
 
 use super::{Abstention, Conditions, VoteState, check_arrival, decide_vote};
 use crate::endorsement::wait::{EquivocationWait, RoundTrip, WaitRule};
@@ -109,7 +110,7 @@ enum Action {
 
 #[derive(Clone, Debug)]
 struct VotingModel {
-    timing: LaneTiming,
+    timing: Timing,
     wait_rule: WaitRule,
     time_step: Duration,
     network: Network,
@@ -124,9 +125,9 @@ impl VotingModel {
         // A later deadline adds only steps like the last one.
         let vote_deadline = wait_rule.get_min_age() + HEADER_DIFFUSION + time_step;
         Self {
-            timing: LaneTiming {
+            timing: Timing {
                 vote_deadline_ms: vote_deadline.as_millis() as u64,
-                ..LaneTiming::new(ChainRule::Pipelined)
+                ..get_default_timing()
             },
             wait_rule,
             time_step,
@@ -402,7 +403,7 @@ fn removing_any_rule_violates_a_property() {
 
 #[test]
 fn timely_announcement_is_late_if_the_clock_stepped_back_behind_the_signing_floor() {
-    let timing = LaneTiming::new(ChainRule::Pipelined);
+    let timing = get_default_timing();
     assert_eq!(
         check_arrival(&timing, SLOT_START, Timestamp(0), SLOT_START),
         Ok(())
@@ -412,4 +413,8 @@ fn timely_announcement_is_late_if_the_clock_stepped_back_behind_the_signing_floo
         check_arrival(&timing, SLOT_START, signing_floor, SLOT_START),
         Err(Abstention::LateAnnouncement)
     );
+}
+
+fn get_default_timing() -> Timing {
+    Genesis::new(ChainRule::Pipelined, 0, LedgerGenesis::default()).get_timing()
 }

@@ -12,7 +12,9 @@ use std::{
 
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
-use surge_consensus::{AppliedBlock, BundleHash, ChainConfig, Manifest, Timestamp, VerifiedBundle};
+use surge_consensus::{
+    AppliedBlock, BundleHash, ChainConfig, Manifest, Timestamp, Timing, VerifiedBundle,
+};
 use surge_crypto::ed25519;
 use surge_ledger::{VerifiedTransaction, restore_transaction};
 
@@ -391,11 +393,12 @@ impl BundlePool {
     /// Returns whether EBs carry the load. A block often commits or bypasses all the pending ones.
     pub fn is_lane_active(&self, views: &Views) -> bool {
         let tip_time = self.config.get_slot_start(views.chain.tip().slot);
-        !views.branch.endorser_blocks.is_empty() || self.has_recent_certificate(tip_time)
+        let timing = self.config.get_block_timing(views.chain.tip());
+        !views.branch.endorser_blocks.is_empty() || self.has_recent_certificate(&timing, tip_time)
     }
 
-    fn has_recent_certificate(&self, time: Timestamp) -> bool {
-        let max_age = 2 * Duration::from_millis(self.config.lane.get_equivocation_wait_ms());
+    fn has_recent_certificate(&self, timing: &Timing, time: Timestamp) -> bool {
+        let max_age = 2 * Duration::from_millis(timing.get_equivocation_wait_ms());
         time < self.last_certificate_time + max_age
     }
 
@@ -433,7 +436,7 @@ impl BundlePool {
         for manifest in change.iter_removed().filter_map(|batch| batch.manifest) {
             // A new block routinely bypasses the newest EB, while the older ones go on to commit.
             self.is_lane_stalled |= change.new.branch.endorser_blocks.is_empty()
-                && !self.has_recent_certificate(effects.now);
+                && !self.has_recent_certificate(&effects.limits.base.timing, effects.now);
             let hashes = manifest.entries().iter().map(|entry| entry.bundle);
             self.dropped_hashes
                 .extend(hashes.filter(|hash| !self.entries.contains_key(hash)));

@@ -42,7 +42,7 @@ fn list_due_times(history: &History) -> Vec<RunTime> {
     let get_due_time = |slot: u64| {
         let time_ms = history
             .plan
-            .get_slot_start_ms(slot + history.consensus.delta_slots);
+            .get_slot_start_ms(slot + history.plan.get_timing(slot).delta_slots);
         let faults = history
             .record
             .faults
@@ -116,13 +116,14 @@ fn check_confirmation_delay(
     findings: &mut Findings,
 ) {
     let timeline = &history.timelines[node];
-    let timeout_ms =
-        (CONFIRMATION_TIMEOUT_ROUNDS * history.consensus.checkpoint_round_ms) as RunTime;
+    let round_ms = (history.get_timing(u64::MAX).checkpoint_round_ms)
+        .max(history.consensus.checkpoint_round_ms);
+    let timeout_ms = (CONFIRMATION_TIMEOUT_ROUNDS * round_ms) as RunTime;
     let start_ms = period.start + compute_recovery_ms(history, node, period.start, timeout_ms);
     for (state, span) in timeline.iter_states(start_ms..period.end.saturating_sub(timeout_ms)) {
         let deep_height = state
             .common_height
-            .saturating_sub(history.consensus.confirmation_depth);
+            .saturating_sub(history.get_timing(state.common_height).confirmation_depth);
         let deadline_ms = span.start + timeout_ms;
         let confirmed_height = timeline.get_state(deadline_ms).max_confirmed_height;
         if confirmed_height < deep_height {

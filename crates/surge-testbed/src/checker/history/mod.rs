@@ -11,7 +11,7 @@ mod statuses;
 mod tests;
 mod timeline;
 
-use surge_consensus::ConsensusParameters;
+use surge_consensus::{ConsensusParameters, Timing};
 
 use self::{
     connectivity::Connectivity,
@@ -77,6 +77,12 @@ struct History<'a> {
 }
 
 impl History<'_> {
+    /// Returns the timing of the epoch of the winning block at `height`, or of the last one.
+    fn get_timing(&self, height: u64) -> Timing {
+        let block = self.record.chain.iter().take(height as usize).next_back();
+        (self.plan).get_timing(block.map_or(0, |block| block.point.slot))
+    }
+
     fn iter_honest_nodes(&self) -> impl Iterator<Item = usize> {
         (0..self.record.nodes.len()).filter(|&node| is_honest(&self.record.faults, node))
     }

@@ -110,13 +110,18 @@ impl BlockReports {
 }
 
 fn check_confirmed_heights(history: &History, node: usize, findings: &mut Findings) {
-    let depth = history.consensus.confirmation_depth;
-    let is_shallow =
-        |state: &NodeState| state.confirmed_height > state.max_tip_height.saturating_sub(depth);
+    // A block is also confirmed with a descendant, whose epoch may require less.
+    let get_depth = |state: &NodeState| {
+        let get_block_depth = |height| history.get_timing(height).confirmation_depth;
+        get_block_depth(state.confirmed_height).min(get_block_depth(state.max_tip_height))
+    };
+    let is_shallow = |state: &NodeState| {
+        state.confirmed_height > state.max_tip_height.saturating_sub(get_depth(state))
+    };
     if let Some((state, period, is_conclusive)) = find_lasting_state(history, node, is_shallow) {
         findings.add_finding(Promise::ConfirmedIsDeep, is_conclusive, format_args!(
-            "node {node} had confirmed height {} with a tip at height {} during {period:?} ms; the required depth is {depth}",
-            state.confirmed_height, state.max_tip_height
+            "node {node} had confirmed height {} with a tip at height {} during {period:?} ms; the required depth is {}",
+            state.confirmed_height, state.max_tip_height, get_depth(&state)
         ));
     }
     let has_regressed = |state: &NodeState| state.confirmed_height < state.max_confirmed_height;

@@ -16,6 +16,8 @@ use crate::{
 
 /// A node may assert an absence on evidence that is this many checkpoint rounds old.
 const MAX_EVIDENCE_AGE_ROUNDS: u64 = 3;
+/// Shorter rounds count as this long, because they do not shorten the lifetime of evidence.
+const MIN_EVIDENCE_ROUND_MS: u64 = 5_000;
 /// Time in which a node must make an expiry final after it has confirmed the deciding block.
 const FINAL_EXPIRY_TIMEOUT_MS: RunTime = 20_000;
 
@@ -177,8 +179,11 @@ impl StatusAnswer<'_> {
 
     /// Whether the network confirmed the transaction before any evidence that the node may rely on.
     fn was_confirmed_before_evidence(&self, history: &History) -> bool {
-        let max_age_ms =
-            (MAX_EVIDENCE_AGE_ROUNDS * history.consensus.checkpoint_round_ms) as RunTime;
+        let max_age_ms = (MAX_EVIDENCE_AGE_ROUNDS
+            * history
+                .consensus
+                .checkpoint_round_ms
+                .max(MIN_EVIDENCE_ROUND_MS)) as RunTime;
         let index = self
             .submission
             .landing

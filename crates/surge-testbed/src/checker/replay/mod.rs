@@ -275,9 +275,11 @@ impl Replay {
                 .headers
                 .get(&commit.announcement.anchor)
                 .unwrap_or(&objects.header);
-            let slot = self
-                .config
-                .get_announcement_slot(anchor.slot, commit.announcement.index);
+            let slot = self.config.get_announcement_slot(
+                &self.config.initial_parameters,
+                anchor.slot,
+                commit.announcement.index,
+            );
             // Version 1 checks an EB's TTLs at its announcement. Only later versions state a work level.
             let is_version_1 = self.config.initial_parameters.protocol_version
                 == ProtocolVersion::V1

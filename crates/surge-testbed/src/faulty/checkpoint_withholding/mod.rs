@@ -183,7 +183,7 @@ impl CheckpointWithholding {
         let (private_height, public_height) = (private.view.tip().height, public.tip().height);
         let is_deep = || {
             private.view.get_undone_blocks(public).len() as Height
-                > context.config.consensus.confirmation_depth
+                > context.get_timing().confirmation_depth
         };
         if private_height + MAX_DEFICIT_BLOCK_COUNT <= public_height {
             (*private, self.withheld, self.published) = (PrivateChain::new(public), None, None);
@@ -207,7 +207,7 @@ impl CheckpointWithholding {
         };
         let weight = match withheld.certificate.link.nominee {
             Some(_) => NOMINEE_WEIGHT - RELEASE_MARGIN_BLOCK_COUNT,
-            None => context.config.consensus.security_parameter,
+            None => context.get_timing().security_parameter,
         };
         let height = match withheld.keeps_lead || withheld.certificate.link.nominee.is_none() {
             true => private.base_height,

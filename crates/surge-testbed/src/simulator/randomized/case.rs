@@ -11,7 +11,7 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
 use rand_chacha::ChaCha8Rng;
-use surge_consensus::{ChainRule, ConsensusParameters};
+use surge_consensus::{ChainRule, Genesis, Timing};
 use surge_ledger::Coin;
 use toml::{Table, Value, toml};
 
@@ -164,14 +164,13 @@ impl Generator {
         let security_parameter = confirmation_depth * self.draw(1..=3);
         let kes_period_slots = self.draw(30_000..=200_000) / slot_length_ms;
         let checkpoint_round_ms: u32 = self.choose(&[5_000, 10_000]);
-        let consensus = ConsensusParameters {
-            slot_length_ms: slot_length_ms.into(),
+        let timing = Timing {
             slots_per_block: slots_per_block.into(),
             confirmation_depth: confirmation_depth.into(),
             checkpoint_round_ms: checkpoint_round_ms.into(),
-            ..ConsensusParameters::new(rule)
+            ..Genesis::new(rule, 0, Default::default()).get_timing()
         };
-        let min_epoch_slots = consensus.compute_min_epoch_slots() as u32;
+        let min_epoch_slots = timing.compute_min_epoch_slots(slot_length_ms.into()) as u32;
         let mut chain = toml! {
             rule = (rule.to_string())
             slot_length_ms = slot_length_ms

@@ -1,0 +1,110 @@
+//! Ties between siblings, and the bodies that a node fetches, under a minimum gap.
+
+use surge_consensus::{testing::*, *};
+use surge_protocol::chain::ChainMessage;
+
+use crate::harness::Harness;
+
+const GAP_SLOTS: u64 = 8;
+
+fn create_harness() -> Harness {
+    Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.consensus.set_min_gap(GAP_SLOTS)
+    })
+}
+
+/// Returns two children of the tip that have bodies, the preferred one first. `is_same_slot` selects
+/// two pools' elections in one slot, instead of different slots.
+fn forge_siblings(harness: &Harness, is_same_slot: bool) -> [ForgedBlock; 2] {
+    let (network, parent) = (&harness.network, harness.get_tip());
+    let (config, context) = (&network.config, parent.praos.context());
+    let first_slot = config.get_slot(harness.now) + GAP_SLOTS;
+    let mut elections = (first_slot..).flat_map(|slot| {
+        (0..3).filter_map(move |pool_index| {
+            let keys = network.get_pool_keys(pool_index);
+            let proof = evaluate_leadership(config, context, &keys.pool_id, &keys.vrf, slot)?;
+            Some((slot, keys, proof))
+        })
+    });
+    let mut pair = [(); 2].map(|()| elections.next().unwrap());
+    // The later slot has the lower randomness, so that plain Praos would decide otherwise.
+    while (pair[0].0 == pair[1].0) != is_same_slot
+        || (pair[0].2.randomness < pair[1].2.randomness) != is_same_slot
+    {
+        let [_, last] = pair;
+        pair = [last, elections.next().unwrap()];
+    }
+    let mut fund_indexes = 0..;
+    pair.map(|(slot, mut keys, proof)| {
+        let payment = network.create_payment(fund_indexes.next().unwrap());
+        let body = BlockBody::new(Vec::new(), vec![payment.bytes().clone()]);
+        let draft = HeaderDraft {
+            slot,
+            height: parent.height + 1,
+            parent_hash: parent.hash,
+            parent_state_hash: None,
+            eb_tip: None,
+            proposal: None,
+        };
+        ForgedBlock {
+            header: Header::sign(config, draft, &body, proof, &mut keys).unwrap(),
+            body,
+            inputs: Vec::new(),
+        }
+    })
+}
+
+fn count_checked_bodies(harness: &Harness) -> usize {
+    let names = harness.job_names.iter();
+    names.filter(|&&name| name == "adopt_block").count()
+}
+
+#[test]
+fn preferred_sibling_replaces_the_tip_only_within_its_gap() {
+    for is_same_slot in [false, true] {
+        for (age_slots, is_replaced) in [(GAP_SLOTS - 3, true), (GAP_SLOTS, false)] {
+            let mut harness = create_harness();
+            let [winner, loser] = forge_siblings(&harness, is_same_slot);
+            harness.send_block(&loser);
+            let config = harness.network.config.clone();
+            harness.run_until(config.get_slot_start(loser.header.slot + age_slots));
+            harness.send_block(&winner);
+            let expected = if is_replaced { &winner } else { &loser };
+            assert_eq!(harness.get_tip().hash, expected.header.hash());
+            assert_eq!(count_checked_bodies(&harness), 1 + usize::from(is_replaced));
+        }
+    }
+}
+
+#[test]
+fn sibling_whose_check_ends_after_the_gap_does_not_replace_the_tip() {
+    let mut harness = create_harness();
+    let [winner, loser] = forge_siblings(&harness, false);
+    harness.send_block(&loser);
+    harness.held_job_name = "adopt_block";
+    harness.held_validations = Some(Vec::new());
+    harness.send_block(&winner);
+    harness.run_for_ms(1_000);
+    let [job] = harness.held_validations.take().unwrap().try_into().unwrap();
+    let result = harness.disk.run_job(job);
+    harness.handle_event(surge_protocol::Event::JobFinished(result));
+    harness.run_for_ms(200);
+    assert_eq!(harness.get_tip().hash, loser.header.hash());
+}
+
+#[test]
+fn losing_sibling_is_fetched_only_once_it_has_a_child() {
+    let mut harness = create_harness();
+    let [winner, loser] = forge_siblings(&harness, false);
+    let network = &harness.network;
+    let parent = network.apply_block(&harness.get_tip(), &loser).unwrap();
+    let child = network.forge_block(&parent, BlockContent::default());
+    harness.send_block(&winner);
+    harness.send_block(&loser);
+    assert_eq!(harness.get_tip().hash, winner.header.hash());
+    assert_eq!(count_checked_bodies(&harness), 1);
+    harness.send_block(&child);
+    harness.send_message(ChainMessage::Tip((&child.header).into()));
+    harness.run_for_ms(500);
+    assert_eq!(harness.get_tip().hash, child.header.hash());
+}

@@ -1,0 +1,57 @@
+//! Chains with a minimum gap, and a change to one under load.
+
+use crate::run::{Run, describe_fault, describe_surge};
+
+/// Epochs of 100 s. Version 5 applies 185 s after the start of the load, and the gap at 285 s.
+const TIMING_CHANGE: &str = "
+    protocol_version = 4
+    upgrade_epoch = 2
+    slot_length_ms = 250
+    slots_per_block = 16
+    delta_slots = 3
+    confirmation_depth = 3
+    epoch_length_slots = 400
+    [chain.timing_change]
+    epoch = 3
+    min_gap_slots = 4
+    slots_per_block = 7
+    confirmation_depth = 5
+    security_parameter = 6200
+    checkpoint_round_ms = 2000
+    follow_up_interval_ms = 750
+";
+const CHANGE_S: u32 = 285;
+
+fn list_gaps(run: &Run, period_s: std::ops::Range<u32>) -> Vec<u64> {
+    let slots = Vec::from_iter(run.iter_blocks(period_s).map(|block| block.header.slot));
+    slots.windows(2).map(|pair| pair[1] - pair[0]).collect()
+}
+
+#[test]
+fn chain_of_version_4_moves_to_a_gap_under_load_despite_restarts() {
+    // The faults overlap, but never take more than a quarter of the stake.
+    let faults = [
+        describe_fault("kill", 0..1, CHANGE_S - 5..CHANGE_S + 3),
+        describe_fault("wipe_disk", 1..2, CHANGE_S + 20..CHANGE_S + 25),
+        describe_fault("kill", 2..3, 170..CHANGE_S + 50),
+    ];
+    let run = Run::new(&format!(
+        "{TIMING_CHANGE}{}{}",
+        describe_surge(9, CHANGE_S + 100).replace("[load]", "snapshot_threshold_s = 0\n[load]"),
+        faults.concat()
+    ));
+    let (old_gaps, new_gaps) = (
+        list_gaps(&run, 0..CHANGE_S),
+        list_gaps(&run, CHANGE_S..CHANGE_S + 100),
+    );
+    assert!(old_gaps.iter().any(|&gap| gap < 4), "{old_gaps:?}");
+    assert_eq!(new_gaps.iter().min(), Some(&4), "{new_gaps:?}");
+    assert!(new_gaps.len() > 40, "{new_gaps:?}");
+    assert!(run.iter_ebs(CHANGE_S..CHANGE_S + 100).count() > 20);
+    // Rounds of 5 s would permit 6.
+    for node in 0..9 {
+        assert!(run.count_confirmations(node, CHANGE_S + 70..CHANGE_S + 100) > 8);
+    }
+    run.assert_counted("skipped_blocks_total", None);
+    run.assert_all_landed();
+}
