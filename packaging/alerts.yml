@@ -77,6 +77,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Disk writes fail, so the node signs and admits nothing.
+      - alert: SurgeLogLinesDropped
+        expr: increase(surge_dropped_log_lines_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The reader of the log has stalled or failed, so the node drops lines.
       - alert: SurgeUplinkCongested
         expr: surge_uplink_queue_bytes > 1e6
         for: 2m

@@ -2,7 +2,8 @@
 
 use std::io::{self, IsTerminal};
 
-use tracing_subscriber::EnvFilter;
+use surge_runtime::log_queue::LogQueue;
+use tracing_subscriber::{EnvFilter, fmt::writer::BoxMakeWriter};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum LogFormat {
@@ -11,7 +12,14 @@ pub enum LogFormat {
 }
 
 /// A simulation runs many nodes in virtual time, so it logs only errors, without the real time.
-pub fn install_logger(format: LogFormat, is_simulation: bool) {
+/// A node drops lines instead of waiting for their reader.
+pub fn install_logger(format: LogFormat, is_simulation: bool, is_node: bool) {
+    let writer = if is_node {
+        let queue = LogQueue::install();
+        BoxMakeWriter::new(move || queue)
+    } else {
+        BoxMakeWriter::new(io::stderr)
+    };
     let default_filter = if is_simulation {
         "error"
     } else {
@@ -24,7 +32,7 @@ pub fn install_logger(format: LogFormat, is_simulation: bool) {
     );
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(io::stderr)
+        .with_writer(writer)
         // Reporting a failed write on the same stream would panic, for example on a full disk.
         .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal());

@@ -7,6 +7,7 @@ mod progress;
 use std::process::ExitCode;
 
 use clap::Parser;
+use surge_runtime::log_queue::{flush_log, print_last_line};
 use surge_testbed::driver::UnknownOutcome;
 use surge_testbed::process::Interrupted;
 
@@ -37,9 +38,10 @@ fn main() -> ExitCode {
         log_format,
         command,
     } = Arguments::parse();
-    logging::install_logger(log_format, command.is_simulation());
-    command.run().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+    logging::install_logger(log_format, command.is_simulation(), command.is_node());
+    let result = command.run().inspect(|_| flush_log());
+    result.unwrap_or_else(|error| {
+        print_last_line(&format!("error: {error:#}"));
         ExitCode::from(if error.is::<Interrupted>() {
             EXIT_INTERRUPTED
         } else if error.is::<UnknownOutcome>() {

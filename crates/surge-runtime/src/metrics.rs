@@ -124,7 +124,12 @@ impl Metrics {
     /// Returns all metrics in the Prometheus text format.
     pub fn encode(&self) -> String {
         let snapshot = Registry::new();
-        let samples = self.protocol.lock().clone();
+        let mut samples = self.protocol.lock().clone();
+        samples.push(Metric::new(
+            "dropped_log_lines_total",
+            "Log lines that standard error did not take",
+            crate::log_queue::count_dropped_lines(),
+        ));
         for sample in &samples {
             if let Err(error) = register_sample(&snapshot, sample) {
                 tracing::error!(name = sample.name, %error, "invalid protocol metric");

@@ -66,6 +66,10 @@ impl Command {
         Ok(ExitCode::SUCCESS)
     }
 
+    pub fn is_node(&self) -> bool {
+        matches!(self, Self::Node(_) | Self::FaultyNode(_))
+    }
+
     pub fn is_simulation(&self) -> bool {
         matches!(
             self,

@@ -6,6 +6,7 @@ mod faults;
 mod funding;
 mod hosts;
 mod key_files;
+mod logging;
 mod paging;
 mod pool_lifecycle;
 mod reload;

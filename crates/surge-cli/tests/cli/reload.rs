@@ -11,6 +11,14 @@ use crate::support::{Workspace, send_signal, wait_until};
 
 /// Returns the node, and a function that waits until its problems contain a text.
 fn start_pool(workspace: &Workspace, options: &str) -> (Child, impl Fn(&str)) {
+    start_pool_with_log(workspace, options, Stdio::null())
+}
+
+pub fn start_pool_with_log(
+    workspace: &Workspace,
+    options: &str,
+    log: Stdio,
+) -> (Child, impl Fn(&str)) {
     let endpoints = allocate_loopback_endpoints([0].into_iter()).unwrap();
     let address = endpoints[0].address;
     workspace.run("pool create --dir pool", 0);
@@ -29,7 +37,7 @@ fn start_pool(workspace: &Workspace, options: &str) -> (Child, impl Fn(&str)) {
     let node = Command::new("sh")
         .args(["-c", &script, env!("CARGO_BIN_EXE_surge")])
         .current_dir(workspace.get_path(""))
-        .stderr(Stdio::null())
+        .stderr(log)
         .spawn()
         .unwrap();
     let wait_for_problems = move |expected: &str| {

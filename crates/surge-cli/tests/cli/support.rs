@@ -109,7 +109,7 @@ impl Drop for Workspace {
 }
 
 /// A command in the background. Dropping it sends SIGKILL.
-pub struct Process(Child);
+pub struct Process(pub Child);
 
 impl Process {
     pub fn wait_for_exit(&mut self) -> ExitStatus {

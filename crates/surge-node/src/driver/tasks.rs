@@ -56,6 +56,7 @@ fn exit_after_timeout() {
         ?SHUTDOWN_TIMEOUT,
         "the shutdown timed out; exiting without a final sync"
     );
+    surge_runtime::log_queue::flush_log();
     std::process::exit(1);
 }
 

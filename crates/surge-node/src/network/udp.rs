@@ -31,8 +31,12 @@ impl PeerSocket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = UdpSocket::bind(address)?;
         let state = UdpSocketState::new((&socket).into())?;
-        state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
-        state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+        for (setting, granted_bytes) in resize_buffers(&socket, &state, SOCKET_BUFFER_BYTES)? {
+            tracing::warn!(
+                granted_bytes,
+                "the kernel capped a UDP buffer, so bursts can lose packets; run `sysctl {setting}={SOCKET_BUFFER_BYTES}`"
+            );
+        }
         Ok(Self {
             local_address: socket.local_addr()?,
             socket: mio::net::UdpSocket::from_std(socket),
@@ -103,6 +107,47 @@ impl PeerSocket {
             if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
                 tracing::debug!(%address, %error, "cannot send a datagram");
             }
+        }
+    }
+}
+
+/// Sets both kernel buffers to `size_bytes`. Returns the setting and the size of each that is capped.
+fn resize_buffers(
+    socket: &UdpSocket,
+    state: &UdpSocketState,
+    size_bytes: usize,
+) -> io::Result<Vec<(&'static str, usize)>> {
+    state.set_recv_buffer_size(socket.into(), size_bytes)?;
+    state.set_send_buffer_size(socket.into(), size_bytes)?;
+    // Linux reports twice the granted size, which includes its own overhead.
+    let divisor = if cfg!(target_os = "linux") { 2 } else { 1 };
+    let mut buffers = vec![
+        (
+            "net.core.rmem_max",
+            state.recv_buffer_size(socket.into())? / divisor,
+        ),
+        (
+            "net.core.wmem_max",
+            state.send_buffer_size(socket.into())? / divisor,
+        ),
+    ];
+    buffers.retain(|&(_, granted_bytes)| granted_bytes < size_bytes);
+    Ok(buffers)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buffer_is_reported_only_above_the_kernel_limit() {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let state = UdpSocketState::new((&socket).into()).unwrap();
+        let (setting, max_bytes) = resize_buffers(&socket, &state, i32::MAX as usize).unwrap()[0];
+        assert_eq!(setting, "net.core.rmem_max");
+        for (size_bytes, expected) in [(max_bytes, false), (max_bytes + 1, true)] {
+            let capped = resize_buffers(&socket, &state, size_bytes).unwrap();
+            assert_eq!(capped.contains(&(setting, max_bytes)), expected);
         }
     }
 }
