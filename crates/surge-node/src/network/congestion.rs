@@ -4,6 +4,9 @@
 //! connection is idle most of the time. So the window starts at, and returns to, the size at which
 //! one connection can use the whole link. Isolated losses leave it alone. Sustained loss means that
 //! the path has less capacity than the link, and reduces it multiplicatively.
+//!
+//! QUIC's own pacer permits a burst of 2 ms, and the network thread wakes less often. The egress
+//! scheduler paces too, so QUIC's pacer is off until the path has shown congestion.
 
 use std::{
     any::Any,
@@ -24,6 +27,9 @@ const MIN_WINDOW_BYTES: u64 = 6 * PACKET_BYTES;
 const TOLERATED_LOSS_BYTES: u64 = 2 * PACKET_BYTES;
 const TOLERATED_LOSS_PERCENT: u64 = 3;
 
+/// QUIC does not pace a connection whose window exceeds 32 bits.
+const UNPACED_WINDOW_BYTES: u64 = 1 << 32;
+
 /// The state of one connection. As a factory, it is the initial state of each.
 #[derive(Clone, Debug)]
 pub struct LossTolerantController {
@@ -31,6 +37,8 @@ pub struct LossTolerantController {
     round_trip_time: Duration,
     /// The limit that congestion has imposed on the window; `u64::MAX` before the first congestion.
     limit_bytes: u64,
+    /// An upper bound, because it counts packets that need no ACK until the next ACK arrives.
+    in_flight_bytes: u64,
     round: Round,
     /// Losses of packets sent before this time were already answered.
     reduced_at: Option<Instant>,
@@ -52,9 +60,20 @@ impl LossTolerantController {
             link_bytes_per_s,
             round_trip_time: Duration::from_millis(300),
             limit_bytes: u64::MAX,
+            in_flight_bytes: 0,
             round: Round::default(),
             reduced_at: None,
         }
+    }
+
+    /// Returns the window with which the connection can use the whole link.
+    fn get_link_window(&self) -> u64 {
+        let feedback_delay_ms = (self.round_trip_time + MAX_ACK_DELAY).as_millis() as u64;
+        self.link_bytes_per_s.saturating_mul(feedback_delay_ms) / 1000
+    }
+
+    fn get_max_in_flight_bytes(&self) -> u64 {
+        (self.get_link_window().min(self.limit_bytes)).max(MIN_WINDOW_BYTES)
     }
 
     fn start_round(&mut self, now: Instant) {
@@ -69,6 +88,11 @@ impl LossTolerantController {
 impl Controller for LossTolerantController {
     fn on_sent(&mut self, _: Instant, bytes: u64, _: u64) {
         self.round.sent_bytes += bytes;
+        self.in_flight_bytes += bytes;
+    }
+
+    fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, _: Option<u64>) {
+        self.in_flight_bytes = in_flight_bytes;
     }
 
     fn on_ack(&mut self, now: Instant, sent: Instant, _: u64, _: bool, rtt: &RttEstimator) {
@@ -99,7 +123,7 @@ impl Controller for LossTolerantController {
         if is_persistent {
             self.limit_bytes = MIN_WINDOW_BYTES;
         } else if self.round.lost_bytes > tolerated_bytes {
-            self.limit_bytes = self.window().min(2 * flight_bytes) * 6 / 10;
+            self.limit_bytes = self.get_max_in_flight_bytes().min(2 * flight_bytes) * 6 / 10;
         } else {
             return;
         }
@@ -110,9 +134,12 @@ impl Controller for LossTolerantController {
     fn on_mtu_update(&mut self, _: u16) {}
 
     fn window(&self) -> u64 {
-        let feedback_delay_ms = (self.round_trip_time + MAX_ACK_DELAY).as_millis() as u64;
-        let link_window = self.link_bytes_per_s.saturating_mul(feedback_delay_ms) / 1000;
-        link_window.min(self.limit_bytes).max(MIN_WINDOW_BYTES)
+        let max_bytes = self.get_max_in_flight_bytes();
+        let has_room = self.in_flight_bytes + PACKET_BYTES < max_bytes;
+        match has_room && self.get_link_window() <= self.limit_bytes {
+            true => UNPACED_WINDOW_BYTES,
+            false => max_bytes,
+        }
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
@@ -120,7 +147,7 @@ impl Controller for LossTolerantController {
     }
 
     fn initial_window(&self) -> u64 {
-        Self::new(self.link_bytes_per_s).window()
+        Self::new(self.link_bytes_per_s).get_max_in_flight_bytes()
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {

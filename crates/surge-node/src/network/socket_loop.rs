@@ -20,7 +20,8 @@ use crate::{LinkEmulation, metrics::Metrics};
 /// The thread wakes at most this often. A wakeup costs more CPU than a packet, and messages that
 /// are queued in the meantime share a packet.
 const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(10);
-/// On a fast link the interval shrinks, so that about this many datagrams wait in the kernel's buffer.
+/// On a fast link the interval shrinks, so that about this many datagrams wait in the kernel's buffer,
+/// or leave in one burst.
 const DATAGRAMS_PER_WAKEUP: u64 = 32;
 /// Replaces that interval for [`BLOCK_RELAY_DURATION`] after the node has sent part of a block body,
 /// because a body waits for several wakeups at each of its hops.
@@ -146,9 +147,8 @@ impl SocketLoop<'_> {
             if !self.handle_commands(now, commands) {
                 return self.shut_down();
             }
-            let previous_count = self.received.datagrams.get();
+            let previous_counts = self.count_datagrams();
             let is_drained = self.receive_datagrams(now);
-            let received_count = self.received.datagrams.get() - previous_count;
             self.transport.advance(now);
             let events: Vec<_> = iter::from_fn(|| self.transport.poll_event()).collect();
             if !events.is_empty() {
@@ -171,10 +171,13 @@ impl SocketLoop<'_> {
                 .into_iter()
                 .flatten()
                 .fold(next_sample, Instant::min);
+            let (sent_count, received_count) = self.count_datagrams();
+            let datagram_count =
+                (sent_count - previous_counts.0).max(received_count - previous_counts.1);
             let wake_interval = if now < self.block_relay_deadline {
                 BLOCK_RELAY_WAKE_INTERVAL
             } else {
-                MIN_WAKE_INTERVAL / (1 + received_count / DATAGRAMS_PER_WAKEUP) as u32
+                MIN_WAKE_INTERVAL / (1 + datagram_count / DATAGRAMS_PER_WAKEUP) as u32
             };
             thread::park_timeout(wake_interval.saturating_sub(now.elapsed()));
             if is_drained
@@ -185,6 +188,11 @@ impl SocketLoop<'_> {
                 tracing::error!(%error, "cannot poll the peer socket");
             }
         }
+    }
+
+    /// Returns the numbers of sent and of received datagrams.
+    fn count_datagrams(&self) -> (u64, u64) {
+        (self.sent.datagrams.get(), self.received.datagrams.get())
     }
 
     /// Returns whether the thread keeps running.

@@ -15,9 +15,10 @@ use std::{
 use surge_crypto::Hash32;
 use surge_protocol::{PeerId, PeerInfo, Priority};
 
-use super::{LINK_BYTES_PER_S, create_key, create_link};
+use super::{LINK_BYTES_PER_S, create_link, create_transport};
 use crate::{
     LinkEmulation,
+    config::convert_to_bytes_per_s,
     metrics::Metrics,
     network::{
         Command, Network, NetworkEvent, PeerSocket, Transport, rate_limiter::BURST_DURATION,
@@ -49,6 +50,18 @@ impl Host {
         )
     }
 
+    /// The other constructors configure the transport for [`LINK_BYTES_PER_S`], whatever the link is.
+    pub fn spawn_at_link_rate<'scope>(
+        scope: &'scope Scope<'scope, '_>,
+        index: usize,
+        link: &LinkEmulation,
+        metrics: &'scope Metrics,
+    ) -> Self {
+        let bytes_per_s = convert_to_bytes_per_s(link.mbit_s);
+        let transport = create_transport(index, Hash32::default(), bytes_per_s, Instant::now());
+        Self::spawn_transport(scope, transport, Some(link), metrics, [127, 0, 0, 1])
+    }
+
     fn spawn_on_chain<'scope>(
         scope: &'scope Scope<'scope, '_>,
         index: usize,
@@ -57,15 +70,19 @@ impl Host {
         listen_ip: [u8; 4],
         genesis_hash: Hash32,
     ) -> Self {
+        let transport = create_transport(index, genesis_hash, LINK_BYTES_PER_S, Instant::now());
+        Self::spawn_transport(scope, transport, link, metrics, listen_ip)
+    }
+
+    fn spawn_transport<'scope>(
+        scope: &'scope Scope<'scope, '_>,
+        transport: Transport,
+        link: Option<&LinkEmulation>,
+        metrics: &'scope Metrics,
+        listen_ip: [u8; 4],
+    ) -> Self {
         let socket = PeerSocket::bind((listen_ip, 0).into()).unwrap();
         let address = socket.local_address;
-        let transport = Transport::new(
-            &create_key(index),
-            &genesis_hash,
-            LINK_BYTES_PER_S,
-            true,
-            Instant::now(),
-        );
         let (sender, events) = mpsc::channel();
         let deliver_events = move |events: Vec<_>| {
             events

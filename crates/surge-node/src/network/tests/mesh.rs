@@ -9,9 +9,10 @@ use bytes::Bytes;
 use surge_crypto::Hash32;
 use surge_protocol::{PeerId, PeerInfo, Priority};
 
-use super::{LINK_BYTES_PER_S, create_key};
+use super::create_transport;
 use crate::{
     LinkEmulation,
+    config::convert_to_bytes_per_s,
     network::{Command, IngressPermit, NetworkEvent, Transport, emulation::EmulatedLink},
 };
 
@@ -35,11 +36,10 @@ pub struct Host {
 impl Host {
     pub fn new(index: usize, genesis_hash: Hash32, link: &LinkEmulation, now: Instant) -> Self {
         Self {
-            transport: Transport::new(
-                &create_key(index),
-                &genesis_hash,
-                LINK_BYTES_PER_S,
-                true,
+            transport: create_transport(
+                index,
+                genesis_hash,
+                convert_to_bytes_per_s(link.mbit_s),
                 now,
             ),
             link: EmulatedLink::new(link, index as u64, now),
@@ -137,8 +137,13 @@ impl Mesh {
     }
 
     pub fn run_for_ms(&mut self, duration_ms: u64) {
-        for _ in 0..duration_ms {
-            self.now += Duration::from_millis(1);
+        self.run_in_steps(duration_ms, 1);
+    }
+
+    /// Each host wakes once in `step_ms`.
+    pub fn run_in_steps(&mut self, duration_ms: u64, step_ms: u64) {
+        for _ in 0..duration_ms / step_ms {
+            self.now += Duration::from_millis(step_ms);
             for index in 0..self.hosts.len() {
                 if !self.hosts[index].is_paused {
                     self.hosts[index].advance(self.now);

@@ -3,17 +3,29 @@
 mod benchmark;
 mod loopback;
 mod mesh;
+mod single_connection;
 mod virtual_time;
 
-use surge_crypto::ed25519;
+use std::time::Instant;
 
-use crate::LinkEmulation;
+use surge_crypto::{Hash32, ed25519};
+
+use crate::{LinkEmulation, network::Transport};
 
 const LINK_BYTES_PER_S: u64 = 1_250_000;
 const BUNDLE_BYTES: usize = 16_000;
 
 fn create_key(index: usize) -> ed25519::SecretKey {
     ed25519::SecretKey::from_seed(&[index as u8; 32])
+}
+
+fn create_transport(
+    index: usize,
+    genesis_hash: Hash32,
+    bytes_per_s: u64,
+    now: Instant,
+) -> Transport {
+    Transport::new(&create_key(index), &genesis_hash, bytes_per_s, true, now)
 }
 
 fn create_link(mbit_s: f64, rtt_ms: f64, loss_percent: f64) -> LinkEmulation {

@@ -133,6 +133,16 @@ fn random_loss_on_a_long_path_does_not_reduce_goodput() {
 }
 
 #[test]
+fn one_connection_fills_a_fast_link_although_its_thread_wakes_rarely() {
+    let mut mesh = Mesh::new_star(&vec![create_link(100.0, 200.0, 0.05); 2]);
+    send_bundles(&mut mesh, 1, Priority::Unreferenced, 500);
+    let initial_bytes = mesh.hosts[0].sent_ip_bytes;
+    mesh.run_in_steps(600, 10);
+    let sent_bytes = mesh.hosts[0].sent_ip_bytes - initial_bytes;
+    assert!((7_200_000..7_700_000).contains(&sent_bytes), "{sent_bytes}");
+}
+
+#[test]
 fn a_sender_backs_off_on_a_path_with_less_capacity() {
     let mut mesh = Mesh::new_star(&[create_link(10.0, 100.0, 0.0), create_link(2.0, 100.0, 0.0)]);
     send_bundles(&mut mesh, 1, Priority::Unreferenced, 500);
