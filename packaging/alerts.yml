@@ -36,6 +36,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The pool misses votes. surge_eb_abstentions_total names the reasons.
+      - alert: SurgeQuorumMarginLow
+        expr: surge_voting_stake_percent < 85
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Under 85% of stake votes in time, and endorser blocks need 75%.
       - alert: SurgeChainStalled
         expr: changes(surge_tip_height[3m]) == 0
         for: 3m

@@ -10,11 +10,11 @@ impl Endorsement {
             ebs_announced_total: self.announced_count,
             /// EBs that met every voting condition in time, even if already certified
             ebs_approved_total: self.approved_count,
-            /// Abstentions, except from invalid, equivocated and abandoned EBs
+            /// Abstentions, except from invalid, equivocated and uncertified abandoned EBs
             ebs_missed_total: (self.abstention_counts.iter())
                 .filter(|(reason, _)| !reason.is_caused_by_producer())
                 .map(|(_, count)| count)
-                .sum(),
+                .sum::<u64>() + self.certified_off_branch_count,
             /// EB certificates received
             ebs_certified_total: self.certified_count,
             /// Sum of the ages at which EBs were certified
@@ -24,6 +24,13 @@ impl Endorsement {
             /// Uncommitted EBs on the live branch
             live_branch_ebs: self.live_branch.len() as u64,
         });
+        metrics.extend(self.turnout.estimate_stake_percent().map(|percent| {
+            Metric::new(
+                "voting_stake_percent",
+                "Stake of the pools that have signed a twentieth of the recent EB certificates",
+                percent,
+            )
+        }));
         metrics.extend(self.abstention_counts.iter().map(|(reason, &count)| {
             Metric::new(
                 "eb_abstentions_total",

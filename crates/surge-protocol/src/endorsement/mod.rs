@@ -13,6 +13,7 @@ mod plan;
 mod probe;
 mod replacement;
 mod traffic;
+mod turnout;
 mod validation;
 mod voting;
 mod wait;
@@ -105,6 +106,9 @@ pub(crate) struct Endorsement {
     announced_count: u64,
     approved_count: u64,
     certified_count: u64,
+    /// EBs that a quorum certified although they were not on this node's live branch.
+    certified_off_branch_count: u64,
+    turnout: turnout::Turnout,
     /// The sum of the ages at which EBs were certified.
     certification_time: Duration,
     invalid_count: u64,
@@ -143,6 +147,8 @@ impl Endorsement {
             announced_count: 0,
             approved_count: 0,
             certified_count: 0,
+            certified_off_branch_count: 0,
+            turnout: Default::default(),
             certification_time: Duration::ZERO,
             invalid_count: 0,
             abstention_counts: BTreeMap::new(),
@@ -243,8 +249,11 @@ impl Endorsement {
         else {
             return;
         };
+        let committee = &entry.anchor.context.committee;
+        (self.turnout).record_certificate(effects.now, committee, &certificate.signers);
         (entry.certificate, entry.signer_stake) = (Some(certificate), signer_stake);
-        let total_stake = entry.anchor.context.committee.total_stake();
+        self.certified_off_branch_count += u64::from(entry.is_certified_off_branch());
+        let total_stake = committee.total_stake();
         effects.notify(Notification::EbCertified {
             id,
             signer_stake,
@@ -257,6 +266,7 @@ impl Endorsement {
     }
 
     pub fn handle_tick(&mut self, effects: &mut Effects) {
+        self.turnout.remove_expired(effects.now);
         self.limits = effects.limits.endorsement;
         if effects.now >= self.next_refresh_time && !self.graph.entries.is_empty() {
             self.next_refresh_time = effects.now + REFRESH_INTERVAL;

@@ -184,6 +184,13 @@ fn decide_vote(
     }
 }
 
+impl PendingEb {
+    /// Returns whether the node abstained because of its own branch, as the certificate proves.
+    pub(super) fn is_certified_off_branch(&self) -> bool {
+        self.certificate.is_some() && self.vote == VoteState::Abstained(Abstention::NotOnLiveBranch)
+    }
+}
+
 impl Endorsement {
     /// Votes for each announcement that meets every condition, and gives up at its deadline.
     pub(super) fn decide_votes(&mut self, effects: &Effects) {
@@ -230,6 +237,7 @@ impl Endorsement {
             return;
         };
         entry.vote = abstention.map_or(VoteState::Voted, VoteState::Abstained);
+        self.certified_off_branch_count += u64::from(entry.is_certified_off_branch());
         match abstention {
             None => {
                 self.approved_count += 1;

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
 use surge_ledger::{Output, Value, verify_transaction};
-use surge_protocol::{ChainPoint, Object, diffusion::DiffusionMessage};
+use surge_protocol::{ChainPoint, Object, diffusion::DiffusionMessage, votes::VoteMessage};
 
 use crate::harness::{Harness, get_announcement_id};
 
@@ -198,10 +198,21 @@ fn eb_on_a_branch_that_a_ranking_block_invalidated_earns_no_vote() {
             ..BlockContent::default()
         },
     ));
-    harness.send_follow_up(1, eb_tip, &harness.create_endorser_block(5..10));
+    let id = harness.send_follow_up(1, eb_tip, &harness.create_endorser_block(5..10));
     harness.run_for_ms(PAST_DEADLINE_MS);
     assert_eq!(harness.list_voted_ids(), [get_announcement_id(&parent)]);
     assert_eq!(count_abstentions(&harness, "not_on_live_branch"), 1);
+
+    // The vote counts as missed only once a certificate proves that other pools could cast it.
+    assert_eq!(harness.get_metric("ebs_missed_total", None), 0);
+    let (subject, tip) = (VoteSubject::EndorserBlock(id), harness.get_tip());
+    let committee = &tip.praos.context().committee;
+    let certificate = harness.network.create_certificate(committee, subject, 0..3);
+    harness.send_message(VoteMessage::Certificate {
+        subject,
+        certificate,
+    });
+    assert_eq!(harness.get_metric("ebs_missed_total", None), 1);
 }
 
 #[test]
