@@ -158,9 +158,10 @@ impl Diffusion {
         let sealed_at = self.config.get_slot_start(bundle.slot()).min(now);
         let evict_at = sealed_at + Duration::from_millis(self.config.lane.bundle_lifetime_ms);
         self.mark_known(now, bundle.hash().into());
-        self.downloader
-            .cache
-            .insert_bundle(now, verified.clone(), evict_at);
+        // History arrives as fast as the disk or the link allows, and its EB holds it while it is needed.
+        if !self.downloader.is_history(bundle.hash()) {
+            (self.downloader.cache).insert_bundle(now, verified.clone(), evict_at);
+        }
         if self.is_fresh(now, bundle) {
             self.downloader
                 .events

@@ -40,6 +40,8 @@ pub struct SyncLimits {
     pub repair_timeout: Duration,
     /// Backfill is reported as a problem if one block takes this long. It has only spare capacity.
     pub backfill_stall_timeout: Duration,
+    /// Backfill pauses while this much of its data waits for the disk.
+    pub max_backfill_write_bytes: u64,
 }
 
 impl SyncLimits {
@@ -58,6 +60,7 @@ impl SyncLimits {
                 .max(MIN_SNAPSHOT_CANDIDATE_COUNT),
             repair_timeout: 2 * block_timeout,
             backfill_stall_timeout: 20 * block_timeout,
+            max_backfill_write_bytes: base.memory_budget_bytes / 256,
         }
     }
 }

@@ -8,11 +8,11 @@ use std::{collections::VecDeque, mem, ops::Range, sync::Arc};
 use surge_consensus::{BlockBody, EbCommit, Header, Height, Timestamp};
 
 use super::SyncJobResult;
-use crate::diffusion::{Demand, Diffusion, EbDemand, EbStatus};
+use crate::diffusion::{Demand, Diffusion, ENTRY_OVERHEAD_BYTES, EbDemand, EbStatus};
 use crate::{
     BlockData, ChainView, ConfirmedBlock, Effects, HistoryGap, Job, JobPriority, Metric,
     NO_EXPIRY_SLOT, Notification, Object, Priority, Problem, Record, RecoveredState,
-    SnapshotImport, cost, metric::list_metrics,
+    SnapshotImport, WriteTicket, cost, metric::list_metrics,
 };
 
 /// Blocks that are demanded at once, so that the link stays busy between two of them.
@@ -60,6 +60,9 @@ pub(crate) struct Backfill {
     repair: Option<(IncompleteBlock, Timestamp)>,
     /// Since when the block at `next_height` has been the next to complete.
     progress_time: Option<Timestamp>,
+    /// The completed blocks that are not durable, with their sizes. Blocks that are read from the
+    /// disk would otherwise complete faster than they are written.
+    pending_writes: VecDeque<(WriteTicket, u64)>,
     is_reading_header: bool,
     reported_block_count: u64,
     needs_advance: bool,
@@ -75,6 +78,7 @@ impl Backfill {
             repair: None,
             progress_time: None,
             window: VecDeque::new(),
+            pending_writes: VecDeque::new(),
             is_reading_header: false,
             reported_block_count: 0,
             needs_advance: true,
@@ -145,6 +149,10 @@ impl Backfill {
         self.progress_time =
             (self.count_blocks() > 0).then(|| self.progress_time.unwrap_or(effects.now));
         self.needs_advance |= self.repair.is_some();
+        let is_durable = |(ticket, _): &mut (WriteTicket, u64)| *ticket <= effects.written_ticket;
+        while self.pending_writes.pop_front_if(is_durable).is_some() {
+            self.needs_advance = true;
+        }
         self.repair
             .take_if(|(_, deadline)| *deadline <= effects.now);
     }
@@ -168,9 +176,16 @@ impl Backfill {
         if !mem::take(&mut self.needs_advance) {
             return None;
         }
-        if let Some(block) = self.window.front()
-            && let Some(mut data) = store_complete_block(effects, block, diffusion)
+        let pending_bytes: u64 = self.pending_writes.iter().map(|(_, bytes)| bytes).sum();
+        if pending_bytes < effects.limits.sync.max_backfill_write_bytes
+            && let Some(block) = self.window.front()
+            && let Some((mut data, ticket)) = store_complete_block(effects, block, diffusion)
         {
+            let commits = block.get_required_commits(&data.body).iter();
+            let sizes = commits.map(|commit| commit.announcement.proposal.eb.referenced_bytes());
+            let size = u64::from(data.body.size()) + ENTRY_OVERHEAD_BYTES as u64;
+            self.pending_writes
+                .push_back((ticket, size + sizes.sum::<u64>()));
             if self.gap.remove_first(data.height) {
                 if block.is_void {
                     data.body = BlockBody::default();
@@ -290,7 +305,7 @@ fn store_complete_block(
     effects: &mut Effects,
     block: &IncompleteBlock,
     diffusion: &Diffusion,
-) -> Option<BlockData> {
+) -> Option<(BlockData, WriteTicket)> {
     let header = &block.header;
     let body = diffusion.get_body(&header.hash())?;
     let mut endorser_blocks = Vec::new();
@@ -313,10 +328,10 @@ fn store_complete_block(
         object,
         expiry_slot: NO_EXPIRY_SLOT,
     });
-    effects.write(records.collect());
-    Some(BlockData {
+    let data = BlockData {
         height: header.height,
         body,
         endorser_blocks,
-    })
+    };
+    Some((data, effects.write(records.collect())))
 }

@@ -1,11 +1,11 @@
 //! Catch-up from write sets, and the backfill of the bundles.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
 use surge_ledger::WriteSetForm;
 use surge_protocol::{
-    ChainPoint, Message, ObjectKey, chain::ChainMessage, diffusion::DiffusionMessage,
+    ChainPoint, Message, Object, ObjectKey, chain::ChainMessage, diffusion::DiffusionMessage,
 };
 
 use crate::harness::Harness;
@@ -81,6 +81,43 @@ fn node_reaches_the_tip_without_bundles_and_backfills_across_a_restart() {
     harness.run_for_ms(20_000);
     assert_eq!(harness.get_metric("backfill_blocks", None), 0);
     assert!(has_all_objects(&harness, &data));
+}
+
+#[test]
+fn backfill_caches_no_bundle_and_waits_for_the_disk() {
+    const EB_COUNT: usize = 8;
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let mut blocks = vec![harness.get_tip()];
+    for fund_indexes in Vec::from_iter(0..EB_COUNT * 120).chunks(120) {
+        let network = &harness.network;
+        let bundles = fund_indexes.iter().map(|&index| {
+            let payment = network.sign_transaction(network.begin_payment(index).pad_to(15_000));
+            network.create_bundle(blocks.last().unwrap().slot, &[payment])
+        });
+        let data = select_bundles(bundles.collect());
+        blocks.extend(network.commit_endorser_block(blocks.last().unwrap(), &data, &[]));
+        let bundles = (data.bundles.iter()).map(|verified| Object::Bundle(verified.bundle.clone()));
+        let objects = bundles.chain([Object::Manifest(data.manifest.clone())]);
+        (harness.server_disk.objects).extend(objects.map(|object| (object.key(), object)));
+    }
+    let tip = blocks.last().unwrap();
+    harness.edit_reply = refuse_bundles;
+    harness.run_until(harness.network.config.get_slot_start(tip.slot) + Duration::from_secs(20));
+    harness.serve_blocks(&blocks[1..]);
+    harness.send_message(ChainMessage::Tip(ChainPoint::from(&**tip)));
+    harness.run_for_ms(10_000);
+    assert_eq!(harness.get_tip().hash, tip.hash);
+
+    // As between two outages, the store already has the bundles.
+    (harness.disk.objects).extend(harness.server_disk.objects.clone());
+    harness.is_disk_paused = true;
+    harness.restart_node(true, ChainPoint::from(&**tip));
+    harness.run_for_ms(2_000);
+    assert!(harness.get_metric("backfill_blocks", None) > 0);
+    harness.resume_disk();
+    harness.run_for_ms(1_000);
+    assert_eq!(harness.get_metric("backfill_blocks", None), 0);
+    assert_eq!(harness.get_metric("cached_bundles", None), 0);
 }
 
 #[test]
