@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::http::{StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use surge_ledger::TransactionError;
 use surge_protocol::SubmitError;
 use surge_storage::StorageError;
 
@@ -20,6 +21,8 @@ pub struct ApiError {
     pub status: StatusCode,
     pub message: String,
     pub retry_after_s: Option<u64>,
+    /// The rule that a submitted transaction breaks.
+    pub violation: Option<Box<TransactionError>>,
 }
 
 impl ApiError {
@@ -28,6 +31,7 @@ impl ApiError {
             status,
             message: message.to_string(),
             retry_after_s: None,
+            violation: None,
         }
     }
 
@@ -79,10 +83,20 @@ impl From<surge_protocol::Problem> for ApiError {
     }
 }
 
+impl From<TransactionError> for ApiError {
+    fn from(error: TransactionError) -> Self {
+        Self {
+            violation: Some(error.clone().into()),
+            ..Self::bad_request(error)
+        }
+    }
+}
+
 impl From<SubmitError> for ApiError {
     fn from(error: SubmitError) -> Self {
         match error {
-            SubmitError::Invalid(_) | SubmitError::Conflict(_) => Self::bad_request(error),
+            SubmitError::Invalid(error) => error.into(),
+            SubmitError::Conflict(_) => Self::bad_request(error),
             SubmitError::Overloaded { retry_after } => {
                 Self::new(StatusCode::TOO_EARLY, error).with_retry_after(retry_after)
             }

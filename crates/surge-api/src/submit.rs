@@ -161,7 +161,7 @@ impl Submitter {
             .send_timeout(request, QUEUE_TIMEOUT.saturating_sub(received_at.elapsed()))
             .await;
         if let Err(error) = result {
-            let id = compute_transaction_id(bytes).map_err(ApiError::bad_request)?;
+            let id = compute_transaction_id(bytes)?;
             let refusal = ApiError::new(
                 StatusCode::TOO_EARLY,
                 format!("{QUEUE_LENGTH} transactions already wait for verification"),
@@ -242,7 +242,7 @@ async fn run_verifier(state: Arc<ApiState>, mut queue: mpsc::Receiver<Request>) 
                     forward_transaction(&state, client, transaction, reply, batcher.create_token())
                         .await
                 }
-                Err(error) => drop(reply.send(Outcome::Final(Err(ApiError::bad_request(error))))),
+                Err(error) => drop(reply.send(Outcome::Final(Err(error.into())))),
             }
         }
     }

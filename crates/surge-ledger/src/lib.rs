@@ -68,8 +68,9 @@ pub use state::{
 };
 pub use surge_plutus::{CostModel, ExUnits, Language};
 pub use transaction::{
-    MAX_TRANSACTION_BYTES, TransactionContents, VerifiedTransaction, compute_transaction_id,
-    restore_transaction, verify_transaction, verify_transactions,
+    MAX_TRANSACTION_BYTES, SignatureWitness, TransactionContents, TransactionDeclaration,
+    VerifiedTransaction, compute_transaction_id, restore_transaction, verify_transaction,
+    verify_transactions,
 };
 pub use types::{Coin, Epoch, OutputReference, PoolId, Slot, SlotSchedule, TransactionId};
 pub use value::{AssetId, Value};

@@ -13,6 +13,7 @@ use surge_ledger::{EX_UNIT_PRICE_DENOMINATOR, ExecutionParameters, Slot};
 use super::format::get_slot_time;
 use crate::access::Client;
 use crate::chain::Chain;
+use crate::era::{EraHorizon, get_network_magic};
 use crate::error::{ApiError, ApiResult};
 use crate::routes::SharedState;
 use crate::state::{QueryClass, to_unix_ms};
@@ -59,13 +60,12 @@ pub async fn describe_genesis(State(state): SharedState) -> Json<Value> {
     let (config, consensus) = (&state.config, &state.config.consensus);
     let timing = config.get_block_timing(state.get_view().chain.tip());
     let supply = state.genesis.supply();
-    let [a, b, c, d, ..] = config.genesis_hash.0;
     // pycardano fails on any other field.
     Json(json!({
         "active_slots_coefficient": 1.0 / timing.get_slots_per_election() as f64,
         "update_quorum": 0,
         "max_lovelace_supply": supply.to_string(),
-        "network_magic": u32::from_be_bytes([a, b, c, d]),
+        "network_magic": get_network_magic(config),
         "epoch_length": consensus.epoch_length_slots,
         "system_start": get_slot_time(config, 0),
         "slots_per_kes_period": consensus.kes_period_slots,
@@ -80,21 +80,14 @@ pub async fn describe_genesis(State(state): SharedState) -> Json<Value> {
 #[utoipa::path(get, path = "/api/v0/network/eras", tag = "blockfrost", responses((status = 200, body = Vec<Object>)))]
 pub async fn list_eras(State(state): SharedState) -> ApiResult<Json<Value>> {
     let (context, consensus) = (state.get_epoch_context()?, &state.config.consensus);
-    let execution = context.parameters.ledger.execution.as_ref();
-    let safe_zone = execution.map_or(consensus.epoch_length_slots, |execution| {
-        execution.forecast_slots
-    });
-    let end_epoch = (state.config)
-        .get_epoch(state.get_current_slot().saturating_add(safe_zone))
-        .saturating_add(1);
-    let end_slot = end_epoch.saturating_mul(consensus.epoch_length_slots);
+    let horizon = EraHorizon::new(&state.config, &context.parameters, state.get_current_slot());
     Ok(Json(json!([{
         "start": {"time": 0, "slot": 0, "epoch": 0},
-        "end": {"time": end_slot.saturating_mul(consensus.slot_length_ms) / 1_000, "slot": end_slot, "epoch": end_epoch},
+        "end": {"time": horizon.end_time_s, "slot": horizon.end_slot, "epoch": horizon.end_epoch},
         "parameters": {
             "epoch_length": consensus.epoch_length_slots,
             "slot_length": consensus.slot_length_ms as f64 / 1_000.0,
-            "safe_zone": safe_zone,
+            "safe_zone": horizon.safe_zone_slots,
         },
     }])))
 }

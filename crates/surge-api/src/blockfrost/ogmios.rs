@@ -1,19 +1,19 @@
 //! The requests and responses of script evaluation, for which Blockfrost uses the formats of Ogmios.
 
-use std::collections::BTreeMap;
-
 use base64::prelude::{BASE64_STANDARD, Engine};
 use itertools::Itertools;
 use serde::Deserialize;
 use serde_json::json;
-use surge_crypto::{Hash32, codec};
+use surge_crypto::codec;
 use surge_ledger::{
-    Address, Datum, ExUnits, Language, Output, OutputReference, RedeemerPointer, RedeemerTag,
-    Script, ScriptExpression, TransactionError, TransactionId, Value,
+    ExUnits, Language, RedeemerPointer, RedeemerTag, ScriptExpression, TransactionId,
 };
 use utoipa::IntoParams;
 
+use crate::chain::Chain;
 use crate::error::{ApiError, ApiResult};
+use crate::evaluation::{AdditionalOutput, Evaluation, evaluate_scripts};
+use crate::scripts::OwnedScript;
 use crate::types::HexBytes;
 
 /// The error code of Ogmios 6 for a failed script execution.
@@ -22,9 +22,9 @@ const EXECUTION_FAILURE_CODE: u32 = 3010;
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct EvaluationRequest {
-    pub cbor: HexBytes,
+    cbor: HexBytes,
     #[serde(default)]
-    additional_utxo_set: Vec<(AdditionalReference, AdditionalOutput)>,
+    additional_utxo_set: Vec<(AdditionalReference, AdditionalOutput<AdditionalScript>)>,
 }
 
 impl EvaluationRequest {
@@ -40,14 +40,17 @@ impl EvaluationRequest {
         })
     }
 
-    pub fn decode_additional_outputs(&self) -> ApiResult<BTreeMap<OutputReference, Output>> {
-        let outputs = self.additional_utxo_set.iter().map(|(reference, output)| {
-            Ok((
-                reference.tx_id.get_output_reference(reference.index),
-                output.to_output()?,
-            ))
-        });
-        outputs.collect()
+    pub fn evaluate_scripts(self, chain: &Chain) -> ApiResult<Evaluation> {
+        let outputs = self
+            .additional_utxo_set
+            .into_iter()
+            .map(|(reference, output)| {
+                ApiResult::Ok((
+                    reference.tx_id.get_output_reference(reference.index),
+                    output.into_output()?,
+                ))
+            });
+        evaluate_scripts(chain, self.cbor.0.into(), &outputs.try_collect()?)
     }
 }
 
@@ -56,24 +59,6 @@ impl EvaluationRequest {
 struct AdditionalReference {
     tx_id: TransactionId,
     index: u16,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct AdditionalOutput {
-    address: Address,
-    value: BTreeMap<String, Amounts>,
-    #[serde(alias = "datumHash")]
-    datum_hash: Option<Hash32>,
-    datum: Option<HexBytes>,
-    script: Option<AdditionalScript>,
-}
-
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum Amounts {
-    Single(u64),
-    ByName(BTreeMap<String, u64>),
 }
 
 #[derive(Deserialize)]
@@ -88,65 +73,24 @@ enum AdditionalScript {
     V3(HexBytes),
 }
 
-impl AdditionalScript {
-    fn encode_script(&self) -> ApiResult<(Option<Language>, Vec<u8>)> {
-        Ok(match self {
-            Self::Native(script) => {
+impl TryFrom<AdditionalScript> for OwnedScript {
+    type Error = ApiError;
+
+    fn try_from(script: AdditionalScript) -> ApiResult<Self> {
+        let (language, bytes) = match script {
+            AdditionalScript::Native(script) => {
                 let report_error =
                     || ApiError::bad_request(format!("invalid native script {script}"));
                 (
                     None,
-                    codec::encode(&parse_native_script(script).ok_or_else(report_error)?),
+                    codec::encode(&parse_native_script(&script).ok_or_else(report_error)?),
                 )
             }
-            Self::V1(bytes) => (Some(Language::V1), bytes.0.clone()),
-            Self::V2(bytes) => (Some(Language::V2), bytes.0.clone()),
-            Self::V3(bytes) => (Some(Language::V3), bytes.0.clone()),
-        })
-    }
-}
-
-impl AdditionalOutput {
-    /// Blockfrost documents `{coins, assets: {"policy.name": n}}`. Mesh nests each name under its
-    /// policy instead, and Lucid also sends `{ada: {lovelace}}`.
-    fn parse_value(&self) -> ApiResult<Value> {
-        let quantities = self.value.iter().flat_map(|(key, amounts)| match amounts {
-            Amounts::Single(quantity) => vec![(key.clone(), *quantity)],
-            Amounts::ByName(names) => Vec::from_iter(
-                names
-                    .iter()
-                    .map(|(name, quantity)| (format!("{key}.{name}"), *quantity)),
-            ),
-        });
-        let mut value = Value::default();
-        for (path, quantity) in quantities {
-            if matches!(path.as_str(), "coins" | "ada.lovelace") {
-                value.coin = quantity;
-            } else {
-                let unit = path.trim_start_matches("assets.").replace('.', "");
-                let asset = unit.parse().map_err(|error| {
-                    ApiError::bad_request(format!("invalid asset `{path}`: {error}"))
-                })?;
-                value = value.with_asset(asset, quantity);
-            }
-        }
-        Ok(value)
-    }
-
-    fn to_output(&self) -> ApiResult<Output> {
-        let datum = self.datum.as_ref().map(|bytes| Datum::Inline(&bytes.0));
-        let encoded = self
-            .script
-            .as_ref()
-            .map(AdditionalScript::encode_script)
-            .transpose()?;
-        let script = encoded.as_ref().map(|(language, bytes)| Script {
-            language: *language,
-            bytes,
-        });
-        let datum = datum.or(self.datum_hash.map(Datum::Hash));
-        Output::with_script(&self.address, &self.parse_value()?, datum, script)
-            .map_err(ApiError::bad_request)
+            AdditionalScript::V1(bytes) => (Some(Language::V1), bytes.0),
+            AdditionalScript::V2(bytes) => (Some(Language::V2), bytes.0),
+            AdditionalScript::V3(bytes) => (Some(Language::V3), bytes.0),
+        };
+        Ok(Self { language, bytes })
     }
 }
 
@@ -192,10 +136,7 @@ enum Version {
 }
 
 impl ResponseFormat {
-    pub fn describe_result(
-        &self,
-        result: Result<Vec<(RedeemerPointer, ExUnits)>, TransactionError>,
-    ) -> serde_json::Value {
+    pub fn describe_result(&self, result: Evaluation) -> serde_json::Value {
         let wrap_v5 = |name: &str, content: serde_json::Value| json!({"type": "jsonwsp/response", "version": "1.0", "servicename": "ogmios", "methodname": "EvaluateTx", "result": {name: content}});
         let wrap_v6 = |name: &str, content: serde_json::Value| json!({"jsonrpc": "2.0", "method": "evaluateTransaction", name: content, "id": null});
         match (self.version, result) {

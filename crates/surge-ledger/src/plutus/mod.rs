@@ -19,5 +19,6 @@ pub use execution::{collect_inputs, evaluate_transaction};
 pub(crate) use fields::PlutusFields;
 pub use invocation::ScriptRun;
 pub(crate) use invocation::{Invocation, check_invocations, list_invocations};
+pub(crate) use redeemer::decode_redeemers;
 pub use redeemer::{RedeemerPointer, RedeemerTag};
 pub(crate) use script_data_hash::{check_script_data_hash, compute_script_data_hash};

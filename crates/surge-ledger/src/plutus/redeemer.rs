@@ -43,7 +43,7 @@ pub(crate) struct Redeemer {
 }
 
 /// Decodes the map or the list `field` of `transaction`. Of two equal pointers, the last prevails.
-pub(super) fn decode_redeemers(
+pub(crate) fn decode_redeemers(
     transaction: &Bytes,
     field: &[u8],
 ) -> cbor::Result<BTreeMap<RedeemerPointer, Redeemer>> {

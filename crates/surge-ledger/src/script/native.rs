@@ -59,6 +59,11 @@ impl NativeScript {
         })
     }
 
+    /// The condition that the script expresses.
+    pub fn expression(&self) -> &ScriptExpression {
+        &self.expression
+    }
+
     /// The CBOR encoding.
     pub fn bytes(&self) -> &[u8] {
         &self.bytes

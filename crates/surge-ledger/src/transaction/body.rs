@@ -6,7 +6,7 @@ use surge_crypto::{Hash28, codec};
 use super::{MAX_TRANSACTION_BYTES, certificate};
 use crate::cbor::{self, Fields};
 use crate::{
-    Output, OutputReference, ProtocolVersion, RewardAddress, StakeAction, TransactionError,
+    Coin, Output, OutputReference, ProtocolVersion, RewardAddress, StakeAction, TransactionError,
     UnsupportedFeature, value,
 };
 
@@ -129,23 +129,28 @@ pub fn read_mint<'b>(body: &Body<'b>) -> cbor::Result<&'b [u8]> {
     }
 }
 
+pub fn read_withdrawals(body: &Body<'_>) -> Result<Vec<(RewardAddress, Coin)>, TransactionError> {
+    let Some(withdrawals) = body.get(WITHDRAWALS) else {
+        return Ok(Vec::new());
+    };
+    let entries = cbor::read_map::<&ByteSlice>("withdrawal map", withdrawals)?;
+    if entries.is_empty() {
+        cbor::reject::<()>("withdrawal map is empty")?;
+    }
+    (entries.into_iter())
+        .map(|(address, amount)| Ok((RewardAddress::from_bytes(address)?, codec::decode(amount)?)))
+        .collect()
+}
+
 /// Returns the actions of each withdrawal and then of each certificate, as Conway orders them.
 pub fn read_stake_actions(
     body: &Body<'_>,
     version: ProtocolVersion,
 ) -> Result<Vec<Vec<StakeAction>>, TransactionError> {
-    let mut actions = Vec::new();
-    if let Some(withdrawals) = body.get(WITHDRAWALS) {
-        for (address, amount) in cbor::read_map::<&ByteSlice>("withdrawal map", withdrawals)? {
-            actions.push(vec![StakeAction::Withdraw {
-                address: RewardAddress::from_bytes(address)?,
-                amount: codec::decode(amount)?,
-            }]);
-        }
-        if actions.is_empty() {
-            cbor::reject::<()>("withdrawal map is empty")?;
-        }
-    }
+    let withdrawals = read_withdrawals(body)?.into_iter();
+    let mut actions = Vec::from_iter(
+        withdrawals.map(|(address, amount)| vec![StakeAction::Withdraw { address, amount }]),
+    );
     actions.extend(certificate::read_certificates(body, version)?);
     Ok(actions)
 }

@@ -44,6 +44,16 @@ impl<'a> TransactionContents<'a> {
         let parts = Fields::<4>::from_array("transaction", transaction.bytes())?;
         let body = body::Body::from_map("transaction body", parts.require(0)?)?;
         let witnesses = Fields::<8>::from_map("witness set", parts.require(1)?)?;
+        let redeemer_count = (transaction.plutus()).map_or(0, |plutus| plutus.redeemers.len());
+        Self::from_parts(&body, &witnesses, parts.require(3)?, redeemer_count)
+    }
+
+    pub(super) fn from_parts(
+        body: &body::Body<'a>,
+        witnesses: &Fields<'a, 8>,
+        auxiliary_data: &'a [u8],
+        redeemer_count: usize,
+    ) -> Result<Self, TransactionError> {
         let list_witnesses = |field| witnesses.read_optional_set(field, cbor::Result::Ok);
         let (mut mints, mut scripts) = (Vec::new(), Vec::new());
         value::visit_assets(body.get(body::MINT).unwrap_or_default(), |entry| {
@@ -57,17 +67,14 @@ impl<'a> TransactionContents<'a> {
                 scripts.push(Script { language, bytes });
             }
         }
-        let metadata = ProtocolVersion::try_each(|version| {
-            metadata::find_metadata(parts.require(3)?, version)
-        })?;
+        let metadata =
+            ProtocolVersion::try_each(|version| metadata::find_metadata(auxiliary_data, version))?;
         Ok(Self {
             collateral: body.read_optional_set(body::COLLATERAL, body::decode_reference)?,
             mints,
             scripts,
             datums: list_witnesses(DATUMS)?,
-            redeemer_count: transaction
-                .plutus()
-                .map_or(0, |plutus| plutus.redeemers.len()),
+            redeemer_count,
             metadata: metadata.map_or(Ok(Vec::new()), |map| cbor::read_map("metadata", map))?,
         })
     }

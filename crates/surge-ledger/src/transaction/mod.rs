@@ -3,6 +3,7 @@
 pub(crate) mod body;
 pub(crate) mod certificate;
 mod contents;
+mod declaration;
 pub(crate) mod decoding;
 mod metadata;
 mod verify;
@@ -12,6 +13,7 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 pub use contents::TransactionContents;
+pub use declaration::{SignatureWitness, TransactionDeclaration};
 pub use decoding::compute_transaction_id;
 use surge_crypto::{Hash28, Hash32};
 pub use verify::{restore_transaction, verify_transaction, verify_transactions};

@@ -13,7 +13,7 @@ use crate::{
 
 pub const SIGNATURES: usize = 0;
 pub const NATIVE_SCRIPTS: usize = 1;
-const BOOTSTRAP_WITNESSES: usize = 2;
+pub const BOOTSTRAP_WITNESSES: usize = 2;
 const PLUTUS_V1_SCRIPTS: usize = 3;
 pub const DATUMS: usize = 4;
 pub const REDEEMERS: usize = 5;

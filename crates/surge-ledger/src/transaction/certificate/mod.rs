@@ -2,6 +2,7 @@
 
 mod decoding;
 
+pub use decoding::decode_certificate;
 use pallas_primitives::conway::Certificate;
 use pallas_primitives::{RationalNumber, StakeCredential};
 use surge_crypto::{Hash28, Hash32, codec};
@@ -22,7 +23,7 @@ pub fn read_certificates(
             to_actions(codec::decode(bytes)?)
         });
     }
-    let certificates = body.read_optional_set(body::CERTIFICATES, decoding::decode_certificate)?;
+    let certificates = body.read_optional_set(body::CERTIFICATES, decode_certificate)?;
     let mut encodings = Vec::from_iter(certificates.iter().map(codec::encode));
     cbor::sort_set("certificates", &mut encodings)?;
     certificates.into_iter().map(to_actions).collect()
