@@ -2,6 +2,7 @@
 
 mod format_2;
 mod format_3;
+mod formats_4_and_5;
 
 use std::{fs::File, path::Path, sync::Arc};
 
