@@ -19,9 +19,7 @@ from wallet import Wallet
 EPOCH_LENGTH_SLOTS = 240
 ACTIVATION_TIMEOUT_S = 300
 RESTART_INTERVAL_S = 8
-# The newest version that node keys can endorse.
-JOINT_PROTOCOL_VERSION = 3
-LATEST_PROTOCOL_VERSION = 4
+LATEST_PROTOCOL_VERSION = 5
 
 
 def create_devnet(binary: Path, directory: Path, options: Sequence[str]) -> None:
@@ -99,12 +97,6 @@ def activate_version(audit: Audit, binary: Path, version: int, commands: list[li
     audit.history.check_claim(is_active, "every node activates the version", version)
 
 
-def endorse_with_node_keys(audit: Audit, binary: Path) -> None:
-    command = ["endorse-version", f"--version={JOINT_PROTOCOL_VERSION}"]
-    command += [str(node.config_file.with_name("keys.json")) for node in audit.nodes]
-    activate_version(audit, binary, JOINT_PROTOCOL_VERSION, [command])
-
-
 def endorse_with_cold_keys(audit: Audit, binary: Path) -> None:
     change = f"protocol_version={LATEST_PROTOCOL_VERSION}"
     directories = [node.config_file.parent.with_name(f"pool-{node.index}") for node in audit.nodes]
@@ -130,7 +122,7 @@ def main() -> int:
     arguments = parser.parse_args()
     options = [f"--epoch-length-slots={EPOCH_LENGTH_SLOTS}"]
     old_binary, directory = arguments.old_binary.resolve(), arguments.output_directory
-    phases = (restart_nodes, endorse_with_node_keys, endorse_with_cold_keys, replay_history)
+    phases = (restart_nodes, endorse_with_cold_keys, replay_history)
     with start_audit(old_binary, directory, True, options, create_devnet=create_devnet) as audit:
         forfeiture_id = confirm_forfeiture(audit)
         for run_phase in phases:

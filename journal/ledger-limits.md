@@ -7,7 +7,7 @@ Earlier entries and the documents list limits without saying which are faults. T
 | Limit | State |
 |---|---|
 | A void body applies none of its certified EBs | [Fixed from version 4](bugs/void-body-drops-commits.md), for those that can apply |
-| A joint endorsement counts live stake and splits releases | [Open on chains of versions 1 and 2](bugs/joint-endorsement-splits-releases.md). Version 4 has none |
+| A joint endorsement counts live stake and splits releases | [Only with releases that no longer connect](bugs/joint-endorsement-splits-releases.md). Version 4 has none |
 | An epoch without stake ends the chain | [Fixed from version 4](bugs/epoch-without-stake.md) |
 | Two Plutus operations exceed their price | [Open](bugs/plutus-allocation-price.md) |
 | Version 1 commits an EB after a TTL, leaves the order of commits to voters, and accepts keys of small order | Fixed from version 2. Signed history keeps its rules |

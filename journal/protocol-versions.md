@@ -19,3 +19,18 @@ The first upgrade test could not endorse anything: the released `surge devnet` d
 | Accept an endorsement that one node key signs | Any single pool could split released nodes from new ones |
 | A new kind of pool update that 75% of node keys sign | Released nodes ban every relay of a bundle that holds it |
 | Metadata that is always valid, and takes effect only with the node keys of 75% of stake | Chosen: no verdict of version 1 changes |
+
+## One table, and a separate wire version
+
+At `7a509e5`, about 70 sites compared version numbers, and the wire version was the protocol version plus one, so a new message
+needed a consensus version. `Rules::for_version` now names each difference, and `WireVersion` counts by itself.
+
+| Option | Result |
+|---|---|
+| Keep every old mode running | Each new design of the lane would have to support three older ones, which no upgraded chain uses |
+| Delete the old validity rules too | Rejected: a chain could no longer replay its signed history |
+| Keep the validity rules, and stop announcing and voting for EBs before version 4 | Chosen. Such a chain still forges, confirms and carries its endorsement in ranking blocks |
+
+A rolling restart needs only the previous release's wire version, so versions 2 to 4 are gone, with the clock's and the relay's
+fallbacks for peers that lacked a message. The joint endorsement could reach only version 3, so its command is gone as well. The
+ledger keeps its rule for replay. A devnet of version 3 or older has no cold keys, and stays without the second lane.

@@ -17,4 +17,4 @@ endorsement could not be postponed either. It was removed.
 
 **Cost.** A devnet of an earlier release has no cold keys, and so cannot move to version 4.
 
-**Tests.** Those in `crates/surge-ledger/tests/ledger/known_issues.rs` are expected to fail.
+**Closed.** The node no longer connects to the releases that disagree, and has no command for a joint endorsement. `7a509e5` has the failing tests.

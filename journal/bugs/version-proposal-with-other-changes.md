@@ -12,6 +12,6 @@
 
 **No fix exists for version 3.** Given the same blocks, `2b63fc7` ignores the other changes and `d9f89c1` enacts them, and either result is in the state hashes that
 checkpoints sign. A rule can agree with only one. It must be that of `d9f89c1`, because only its histories continue into version 3.
-`proposal_of_version_3_with_another_change_keeps_releases_in_agreement` is the expected failure.
+The node no longer connects to either release, so the fault is not listed as open.
 
 **Tests.** `proposal_that_activates_version_4_changes_nothing_else` and `a_proposal_of_a_version_with_another_change_is_refused` failed before.

@@ -38,6 +38,9 @@ pub struct Rules {
     /// Under `pipelined`, the equivocation wait starts at the receipt of an announcement.
     pub has_wait_from_receipt: bool,
 
+    /// Nodes announce and vote for EBs. Otherwise they only execute those that a block commits. This is
+    /// no validity rule.
+    pub has_second_lane: bool,
     /// A pool cannot register a node key of small order, nor a key that it has replaced.
     pub has_strict_pool_keys: bool,
     /// A void body applies the commits that precede its failure.
@@ -72,6 +75,7 @@ impl Rules {
             permits_eb_zero_withdrawals: version >= ProtocolVersion::V3,
             has_wait_from_receipt: version >= ProtocolVersion::V3,
 
+            has_second_lane: version >= ProtocolVersion::V4,
             has_strict_pool_keys: version >= ProtocolVersion::V4,
             has_void_body_commits: version >= ProtocolVersion::V4,
             retains_last_pools: version >= ProtocolVersion::V4,

@@ -14,15 +14,6 @@ fn start_node(
     other_active_stake: u64,
     other_live_stake: Option<u64>,
 ) -> String {
-    start_node_with_next_stake(wallet, other_active_stake, 1, other_live_stake)
-}
-
-fn start_node_with_next_stake(
-    wallet: &StubWallet,
-    other_active_stake: u64,
-    other_next_stake: u64,
-    other_live_stake: Option<u64>,
-) -> String {
     let workspace = &wallet.workspace;
     let keys = surge_node::read_keys(&workspace.get_path("pool/keys.json")).unwrap();
     let public_keys = workspace.read_json("pool/pool.json");
@@ -42,7 +33,7 @@ fn start_node_with_next_stake(
         "epoch": 0,
         "nonce": nonce,
         "active": list_pools(other_active_stake),
-        "next": list_pools(other_next_stake),
+        "next": list_pools(1),
         "live": live,
     });
     let voting_key = keys.pool.unwrap().voting_keys[0].public_key();
@@ -90,28 +81,6 @@ fn the_schedule_follows_the_active_stake_even_after_a_retirement() {
 }
 
 #[test]
-fn a_joint_endorsement_needs_a_quorum_of_both_active_and_live_stake() {
-    let wallet = StubWallet::new();
-    wallet.create_pool();
-    for (active_stake, live_stake, expected_code) in [(1, 1, 0), (1, 2, 2), (2, 1, 2)] {
-        let url = start_node(&wallet, active_stake, Some(live_stake));
-        let arguments = "pool endorse-version --version 3 --epoch 2 pool/keys.json";
-        wallet.run_command(&url, arguments, expected_code);
-    }
-}
-
-#[test]
-fn a_joint_endorsement_needs_a_quorum_in_the_epoch_that_counts_it() {
-    let wallet = StubWallet::new();
-    wallet.create_pool();
-    let url = start_node_with_next_stake(&wallet, 1, 2, Some(1));
-    for (epoch, expected_code) in [(2, 2), (3, 0)] {
-        let arguments = format!("pool endorse-version --version 3 --epoch {epoch} pool/keys.json");
-        wallet.run_command(&url, &arguments, expected_code);
-    }
-}
-
-#[test]
 fn an_endorsement_expires_when_its_proposal_is_counted() {
     let wallet = StubWallet::new();
     wallet.create_pool();
@@ -126,23 +95,16 @@ fn an_endorsement_expires_when_its_proposal_is_counted() {
 }
 
 #[test]
-fn a_proposal_that_restates_version_1_is_refused() {
-    let wallet = StubWallet::new();
-    wallet.create_pool();
-    let url = start_node(&wallet, 1, Some(1));
-    let arguments = "pool endorse --dir pool --epoch 2 ledger.fee_per_byte=40 protocol_version=1";
-    let output = wallet.run_command(&url, arguments, 2);
-    assert!(output.contains("omit protocol_version=1"), "{output}");
-}
-
-#[test]
 fn a_proposal_of_an_unknown_version_is_refused() {
     let wallet = StubWallet::new();
     wallet.create_pool();
     let url = start_node(&wallet, 1, Some(1));
     for (change, expected_code) in [
         ("protocol_version=11", 2),
-        ("protocol_version=4", 0),
+        (
+            &format!("protocol_version={}", surge_ledger::ProtocolVersion::LATEST),
+            0,
+        ),
         ("ledger.protocol_version=11", 0),
     ] {
         wallet.run_command(

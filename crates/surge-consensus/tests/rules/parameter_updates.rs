@@ -210,23 +210,3 @@ fn proposal_that_activates_version_4_changes_nothing_else() {
         45
     );
 }
-
-mod known_issues {
-    use super::*;
-
-    /// A release without version 3 ignores the other changes, and the state hash covers the result.
-    #[test]
-    #[should_panic(expected = "the parameters differ from those of a release without version 3")]
-    fn proposal_of_version_3_with_another_change_keeps_releases_in_agreement() {
-        let parameters = Parameters::new(ChainRule::Pipelined).with_version(ProtocolVersion::V2);
-        let changes = [
-            ("protocol_version".into(), 3),
-            ("ledger.fee_per_byte".into(), 45),
-        ];
-        assert!(
-            parameters.apply_changes(&changes.into()).unwrap()
-                == parameters.with_version(ProtocolVersion::V3),
-            "the parameters differ from those of a release without version 3"
-        );
-    }
-}

@@ -12,7 +12,6 @@ macro_rules! assert_error {
 
 mod decoding;
 mod fixture;
-mod known_issues;
 mod plutus;
 mod pool_keys;
 mod properties;

@@ -318,8 +318,12 @@ impl Endorsement {
             entry.validation = Validation::Invalid;
             self.invalid_count += 1;
         }
-        let arrival_result =
-            voting::check_arrival(&entry.timing, entry.time, self.signing_floor, effects.now);
+        let arrival_result = match parameters.rules().has_second_lane {
+            true => {
+                voting::check_arrival(&entry.timing, entry.time, self.signing_floor, effects.now)
+            }
+            false => Err(voting::Abstention::ObsoleteVersion),
+        };
         let voting_ends = entry.get_quorum_deadline();
         let committee = entry.anchor.context.committee.clone();
         let route = Route {

@@ -67,6 +67,8 @@ pub(super) enum Abstention {
     InvalidWithdrawal,
     /// The EB has a zero withdrawal, and the node does not hold the anchor's state.
     MissingAnchorState,
+    /// The protocol version of the anchor has no second lane.
+    ObsoleteVersion,
     NotSynced,
     /// No peer answered the probes of the equivocation wait.
     UnansweredProbe,
@@ -139,20 +141,13 @@ pub(super) fn check_arrival(
     }
 }
 
-/// Checks what the validity of `data` does not imply: that nodes of every version can decode it, and
-/// that its zero withdrawals match their accounts in the state after `anchor`.
+/// Checks what the validity of `data` does not imply: that its zero withdrawals match their
+/// accounts in the state after `anchor`.
 pub(super) fn check_content(
     view: &ChainView,
     anchor: &Header,
     data: &EbData,
 ) -> Result<(), Abstention> {
-    if !data
-        .bundles
-        .iter()
-        .all(|verified| verified.bundle.is_conforming())
-    {
-        return Err(Abstention::InvalidEb);
-    }
     let block = view
         .get_block(anchor.height)
         .filter(|block| block.hash == anchor.hash());

@@ -190,7 +190,9 @@ impl Drafter {
             ..
         } = self;
         let pending = BranchView::new(ledger, plan.pending);
-        if !mempool.should_announce(config, context, *slot, &pending) {
+        if !context.parameters.rules().has_second_lane
+            || !mempool.should_announce(config, context, *slot, &pending)
+        {
             return None;
         }
         let mempool = mempool.reserve_for_bodies(config, context, *slot, &pending);

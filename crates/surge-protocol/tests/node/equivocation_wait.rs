@@ -55,14 +55,13 @@ fn list_follow_ups(harness: &Harness, receiver: PeerId) -> Vec<AnnouncementId> {
 #[test]
 fn valid_eb_earns_one_vote_after_the_equivocation_wait() {
     for (chain_rule, version, slot_length_ms, arrival_ms, expected_age_ms) in [
-        (ChainRule::Pipelined, ProtocolVersion::V3, 125, 0, 1_250),
-        (ChainRule::Pipelined, ProtocolVersion::V3, 125, 1_000, 2_250),
-        (ChainRule::Pipelined, ProtocolVersion::V3, 200, 1_000, 3_000),
-        (ChainRule::Pipelined, ProtocolVersion::V3, 250, 1_000, 3_000),
-        (ChainRule::Pipelined, ProtocolVersion::V3, 250, 0, 3_000),
-        (ChainRule::Pipelined, ProtocolVersion::V2, 125, 0, 3_000),
-        (ChainRule::Cip164, ProtocolVersion::V3, 125, 0, 3_000),
-        (ChainRule::Cip164, ProtocolVersion::V3, 1_000, 0, 3_000),
+        (ChainRule::Pipelined, ProtocolVersion::V4, 125, 0, 1_250),
+        (ChainRule::Pipelined, ProtocolVersion::V4, 125, 1_000, 2_250),
+        (ChainRule::Pipelined, ProtocolVersion::V4, 200, 1_000, 3_000),
+        (ChainRule::Pipelined, ProtocolVersion::V4, 250, 1_000, 3_000),
+        (ChainRule::Pipelined, ProtocolVersion::V4, 250, 0, 3_000),
+        (ChainRule::Cip164, ProtocolVersion::V4, 125, 0, 3_000),
+        (ChainRule::Cip164, ProtocolVersion::V4, 1_000, 0, 3_000),
     ] {
         let mut harness = Harness::with_genesis(chain_rule, |genesis| {
             genesis.parameters.protocol_version = version;
@@ -214,7 +213,7 @@ fn forge_follow_up(harness: &mut Harness, index: u16) -> (ForgedBlock, FollowUp)
 /// Otherwise the sender votes for a follow-up that no other pool compares with its own version.
 #[test]
 fn follow_up_that_precedes_its_anchor_is_relayed_after_it() {
-    for version in [ProtocolVersion::V2, ProtocolVersion::V3] {
+    for version in [ProtocolVersion::V4, ProtocolVersion::LATEST] {
         let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
             genesis.parameters.protocol_version = version
         });
@@ -234,7 +233,7 @@ fn follow_up_that_precedes_its_anchor_is_relayed_after_it() {
 /// Two versions of the next block could each name a version of a follow-up that no node relays.
 #[test]
 fn superseded_follow_up_earns_no_vote_although_the_tip_names_it() {
-    for (version, is_child_late) in [(2, false), (3, false), (3, true)] {
+    for (version, is_child_late) in [(4, false), (4, true)] {
         let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
             genesis.parameters.protocol_version = ProtocolVersion(version)
         });

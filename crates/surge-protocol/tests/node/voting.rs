@@ -80,15 +80,7 @@ fn eb_with_an_invalid_transaction_earns_no_vote() {
 
 #[test]
 fn no_vote_follows_a_second_header_of_the_same_election() {
-    let cases = [
-        (2, 0, 0),
-        (2, 1_000, 0),
-        (2, 2_700, 0),
-        (2, 5_000, 1),
-        (3, 0, 0),
-        (3, 1_000, 0),
-        (3, 1_100, 1),
-    ];
+    let cases = [(4, 0, 0), (4, 1_000, 0), (4, 1_100, 1)];
     for (version, delay_ms, expected_vote_count) in cases {
         let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
             genesis.parameters.protocol_version = surge_ledger::ProtocolVersion(version)

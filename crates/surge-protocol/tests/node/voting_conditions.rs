@@ -41,7 +41,7 @@ fn create_commit_content(harness: &Harness, anchor: &Header, data: Arc<EbData>) 
 
 #[test]
 fn live_eb_and_its_child_get_votes_only_after_the_position_of_the_last_committed_eb() {
-    for version in ProtocolVersion::iter_supported() {
+    for version in [ProtocolVersion::V4, ProtocolVersion::LATEST] {
         for is_in_order in [true, false] {
             let mut harness = create_harness(version);
             let network = harness.network.clone();
@@ -98,7 +98,7 @@ fn live_eb_and_its_child_get_votes_only_after_the_position_of_the_last_committed
 #[test]
 fn zero_withdrawal_gets_a_vote_only_if_its_account_is_registered_at_the_anchor() {
     for is_registered in [true, false] {
-        let mut harness = create_harness(ProtocolVersion::V3);
+        let mut harness = create_harness(ProtocolVersion::LATEST);
         let network = harness.network.clone();
         let create_transaction = |index, action| {
             network.sign_transaction(network.begin_payment(index).add_stake_action(action))
@@ -138,6 +138,21 @@ fn zero_withdrawal_gets_a_vote_only_if_its_account_is_registered_at_the_anchor()
         assert_eq!(harness.votes.len(), usize::from(is_registered));
 
         // A certificate commits the EB regardless of the account and of this node's vote.
+        let content = create_commit_content(&harness, &anchor.header, data);
+        extend_chain(&mut harness, content);
+        assert_eq!(harness.get_tip().endorser_blocks.len(), 1);
+    }
+}
+
+#[test]
+fn valid_eb_gets_no_vote_but_commits_before_version_4() {
+    for version in ProtocolVersion::iter_supported() {
+        let mut harness = create_harness(version);
+        let data = harness.create_endorser_block(0..10);
+        let anchor = announce_data(&mut harness, &data);
+        harness.run_for_ms(12_000);
+        let expected_count = usize::from(version >= ProtocolVersion::V4);
+        assert_eq!(harness.votes.len(), expected_count, "version {version}");
         let content = create_commit_content(&harness, &anchor.header, data);
         extend_chain(&mut harness, content);
         assert_eq!(harness.get_tip().endorser_blocks.len(), 1);

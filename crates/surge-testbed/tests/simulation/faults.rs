@@ -51,24 +51,13 @@ fn ebs_certify_while_10_or_24_percent_withhold_votes() {
 #[test]
 fn turnout_counts_honest_stake_beyond_the_quorum() {
     // A clock that is 950 ms ahead passes the node's own check, but makes most announcements late.
-    // Producers of version 2 compensate for that.
+    // Producers compensate for that.
     let late_pool = describe_fault("clock_skew", 9..10, 0..200) + "skew_ms = 950";
     let lazy_pools = describe_fault("withhold_votes", 8..10, 0..200);
-    for (version, faults, expected) in [
-        (2, String::new(), 0.95..=1.0),
-        (3, String::new(), 0.95..=1.0),
-        (2, lazy_pools.clone(), 0.95..=1.0),
-        (3, lazy_pools, 0.95..=1.0),
-        (1, late_pool.clone(), 0.85..=0.92),
-        (2, late_pool.clone(), 0.95..=1.0),
-        (3, late_pool, 0.95..=1.0),
-    ] {
-        let run = Run::new(&format!(
-            "protocol_version = {version}\n{}{faults}",
-            describe_surge(10, 60)
-        ));
+    for faults in [String::new(), lazy_pools, late_pool] {
+        let run = Run::new(&(describe_surge(10, 60) + &faults));
         let turnout = run.report.chain.honest_turnout_fraction.unwrap();
-        assert!(expected.contains(&turnout), "{turnout} with {faults}");
+        assert!((0.95..=1.0).contains(&turnout), "{turnout} with {faults}");
     }
 }
 
@@ -216,33 +205,6 @@ fn nodes_sync_from_a_snapshot_after_a_long_outage() {
         assert_eq!(run.simulation.metrics.get_sum("snapshot_failures_total"), 0);
         assert!(run.report.chain.max_convergence_s.unwrap() <= 60.0);
     }
-}
-
-#[test]
-fn chain_upgrades_under_load() {
-    let chain = "protocol_version = 1\nupgrade_epoch = 2\nepoch_length_slots = 90\n";
-    let run = Run::new(&format!("{chain}{}", describe_surge(4, 200)));
-    for (period_s, is_deferred) in [(0..165, false), (165..200, true)] {
-        assert!(run.iter_ebs(period_s.clone()).count() > 0);
-        assert!(
-            run.iter_blocks(period_s)
-                .all(|block| block.header.parent_state_hash.is_none() == is_deferred)
-        );
-    }
-    run.assert_all_landed();
-}
-
-#[test]
-fn chain_of_version_2_upgrades_under_load() {
-    let chain = "protocol_version = 2\nupgrade_epoch = 2\nepoch_length_slots = 90\n";
-    let run = Run::new(&format!("{chain}{}", describe_surge(4, 260)));
-    for (period_s, min_age_slots) in [(0..165, 3), (165..260, 2)] {
-        assert!(run.iter_ebs(period_s.clone()).count() > 0);
-        assert!(run.iter_blocks(period_s).all(|block| {
-            (block.endorser_blocks.iter()).all(|eb| eb.slot + min_age_slots <= block.header.slot)
-        }));
-    }
-    run.assert_all_landed();
 }
 
 #[test]

@@ -15,3 +15,4 @@ mod run;
 mod scale_failures;
 mod slow_hosts;
 mod slow_links;
+mod upgrades;

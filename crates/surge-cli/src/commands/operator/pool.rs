@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use surge_api::types::{Pool, StakeReport, TimingReport};
-use surge_consensus::{NodeKeys, Parameters, TIMING_PREFIX};
-use surge_crypto::{codec, ed25519};
+use surge_api::types::{Pool, TimingReport};
+use surge_consensus::{Parameters, TIMING_PREFIX};
 use surge_ledger::{
-    Coin, Credential, Epoch, JOINT_ENDORSEMENT_LABEL, Margin, ParameterProposal, PoolParameters,
-    PoolUpdate, ProtocolVersion, RewardAddress, Slot, StakeAction, TransactionBuilder,
+    Coin, Credential, Epoch, Margin, ParameterProposal, PoolParameters, PoolUpdate,
+    ProtocolVersion, RewardAddress, Slot, StakeAction, TransactionBuilder,
 };
-use surge_node::{PUBLIC_FILE_MODE, read_json};
+use surge_node::PUBLIC_FILE_MODE;
 use surge_testbed::key_file::KeyRole;
 
 use super::kes::{KesOptions, get_current_period};
@@ -89,19 +88,6 @@ pub enum PoolCommand {
         changes: Vec<(String, u64)>,
         #[command(flatten)]
         signers: Signers,
-    },
-    /// Endorses a protocol version without cold keys, for pools that together have 75% of stake.
-    EndorseVersion {
-        #[arg(long, value_parser = clap::value_parser!(u16).range(2..=3))]
-        version: u16,
-        /// The first epoch with the new version: at least two after the current one.
-        #[arg(long)]
-        epoch: Epoch,
-        /// The key file of each pool's node.
-        #[arg(required = true, value_name = "KEYS_FILE")]
-        key_files: Vec<PathBuf>,
-        #[command(flatten)]
-        wallet: WalletOptions,
     },
 }
 
@@ -194,14 +180,6 @@ impl PoolCommand {
                     "Reload the node with the new {NODE_KEYS_FILE} before epoch {}.",
                     wallet.status.epoch + 2
                 );
-            }
-            Self::EndorseVersion {
-                version,
-                epoch,
-                key_files,
-                wallet,
-            } => {
-                endorse_jointly(version, epoch, &key_files, &mut wallet.open().await?).await?;
             }
             Self::Endorse {
                 epoch,
@@ -326,10 +304,6 @@ async fn register_pool(terms: PoolTerms, signers: Signers) -> Result<()> {
 
 async fn endorse_proposal(proposal: ParameterProposal, signers: Signers) -> Result<()> {
     let (authority, secrets, mut wallet) = signers.open().await?;
-    ensure!(
-        proposal.changes.get("protocol_version") != Some(&1),
-        "omit protocol_version=1: nodes of the first release ignore a proposal that names it, and would leave the chain"
-    );
     let deadline = set_endorsement_deadline(proposal.epoch, &mut wallet).await?;
     // The changes apply on top of any that are already scheduled.
     let path = format!("/v1/parameters?slot={deadline}");
@@ -357,68 +331,6 @@ async fn endorse_proposal(proposal: ParameterProposal, signers: Signers) -> Resu
         update: PoolUpdate::Endorsement(proposal),
     };
     authority.send_action(&wallet, action).await
-}
-
-async fn endorse_jointly(
-    version: u16,
-    epoch: Epoch,
-    key_files: &[PathBuf],
-    wallet: &mut Wallet,
-) -> Result<()> {
-    let active_version = wallet.parameters.protocol_version;
-    ensure!(
-        active_version < ProtocolVersion(version),
-        "the chain is already at protocol version {active_version}"
-    );
-    set_endorsement_deadline(epoch, wallet).await?;
-    let nodes: Vec<NodeKeys> = key_files
-        .iter()
-        .map(|path| read_json(path))
-        .collect::<Result<_, _>>()?;
-    check_quorum(&nodes, epoch, wallet).await?;
-    // The metadatum takes effect only beside a stake action. These two cancel out.
-    let stake_key = ed25519::SecretKey::from_seed(&rand::random());
-    let credential = Credential::Key(stake_key.public_key().hash());
-    let builder = TransactionBuilder::new()
-        .add_stake_action(StakeAction::Register {
-            credential,
-            deposit: None,
-        })
-        .add_stake_action(StakeAction::Deregister {
-            credential,
-            refund: None,
-        })
-        .set_metadata(
-            JOINT_ENDORSEMENT_LABEL,
-            &codec::decode(&codec::encode(&(version, epoch)))?,
-        );
-    let keys = nodes.iter().map(|node| &node.node_key).chain([&stake_key]);
-    wallet
-        .send_transaction(builder, &Vec::from_iter(keys))
-        .await
-}
-
-/// The ledger ignores a joint endorsement without a quorum of live stake, and it activates nothing
-/// without one of active stake in the epoch before `epoch`. This reports either beforehand.
-async fn check_quorum(nodes: &[NodeKeys], epoch: Epoch, wallet: &Wallet) -> Result<()> {
-    let stake: StakeReport = wallet.api.get_json("/v1/stake").await?;
-    let node_keys = Vec::from_iter(nodes.iter().map(|node| Some(node.node_key.public_key())));
-    let signers = (stake.live.iter()).filter(|pool| node_keys.contains(&pool.node_key));
-    let pool_ids = Vec::from_iter(signers.map(|pool| pool.id));
-    let mut distributions = vec![("active", &stake.active), ("live", &stake.live)];
-    if epoch.checked_sub(stake.epoch) == Some(2) {
-        distributions.push(("the next epoch's active", &stake.next));
-    }
-    for (kind, pools) in distributions {
-        let signers = pools.iter().filter(|pool| pool_ids.contains(&pool.id));
-        let signer_stake: u128 = signers.map(|pool| u128::from(pool.stake)).sum();
-        let total_stake: u128 = pools.iter().map(|pool| u128::from(pool.stake)).sum();
-        ensure!(
-            4 * signer_stake >= 3 * total_stake,
-            "the pools of the key files have {signer_stake} of {total_stake} lovelace of {kind} stake; 75% is required"
-        );
-    }
-    Ok(())
 }
 
 fn collect_changes(assignments: Vec<(String, u64)>) -> Result<BTreeMap<String, u64>> {

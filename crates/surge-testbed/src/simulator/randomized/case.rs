@@ -68,8 +68,7 @@ impl Case {
         let mut generator = Generator(ChaCha8Rng::seed_from_u64(seed.into()));
         let link_mbit_s = generator.choose(&[3, 10, 10, 30, 100]);
         let stress = StressGenerator::new(seed);
-        let mut chain = generator.generate_chain(link_mbit_s);
-        stress.vary_initial_version(&mut chain);
+        let chain = generator.generate_chain(link_mbit_s);
         let chain_settings = chain.clone().try_into()?;
         let mut network = generator.generate_network(link_mbit_s);
         // These loads never reach the default threshold.
@@ -193,12 +192,11 @@ impl Generator {
             follow_up_interval_ms = (self.choose(&[1_000, 3_000]))
         };
         match self.draw(0..=5) {
-            0 => chain.extend(toml! { protocol_version = 1 }),
-            version @ (1 | 2) if epoch_length_blocks <= 30 => chain.extend(toml! {
-                protocol_version = version
+            1 | 2 if epoch_length_blocks <= 30 => chain.extend(toml! {
+                protocol_version = 4
                 upgrade_epoch = 2
             }),
-            2 => chain.extend(toml! { protocol_version = 2 }),
+            0 | 2 => chain.extend(toml! { protocol_version = 4 }),
             _ => {}
         }
         chain

@@ -7,7 +7,6 @@ use std::ops::RangeInclusive;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::ChainRule;
-use surge_ledger::ProtocolVersion;
 use toml::{Table, toml};
 
 use super::case::Generator;
@@ -22,8 +21,7 @@ const PHASE_DURATION_S: u32 = 20;
 
 /// Stream 0 has the draws of `case`.
 enum Stream {
-    Version = 1,
-    Faults,
+    Faults = 2,
     Chains,
     Overload,
     Forfeitures,
@@ -44,15 +42,6 @@ impl StressGenerator {
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed.into());
         rng.set_stream(stream as u64);
         rng.random_bool(seed_fraction).then_some(Generator(rng))
-    }
-
-    /// Starts half of the chains of version 1 at version 2 instead.
-    pub fn vary_initial_version(&self, chain: &mut Table) {
-        if let Some(version) = chain.get_mut("protocol_version")
-            && self.open_stream(Stream::Version, 0.5).is_some()
-        {
-            *version = 2.into();
-        }
     }
 
     pub fn generate_fault(
@@ -90,7 +79,7 @@ impl StressGenerator {
         let phases = [
             self.generate_chains(),
             self.generate_overload(chain),
-            self.generate_forfeitures(chain),
+            self.generate_forfeitures(),
         ];
         let schedule_phase = |(mut generator, mut phase): (Generator, Table)| {
             phase.extend(toml! {
@@ -142,12 +131,12 @@ impl StressGenerator {
     }
 
     /// Two transactions whose scripts fail.
-    fn generate_forfeitures(&self, chain: &ChainSettings) -> Option<(Generator, Table)> {
+    fn generate_forfeitures(&self) -> Option<(Generator, Table)> {
         let generator = self.open_stream(Stream::Forfeitures, 0.1)?;
         let phase = toml! {
             tx_per_s = 0.1
             mix = { forfeiture = 1 }
         };
-        (chain.protocol_version != Some(ProtocolVersion::V1)).then_some((generator, phase))
+        Some((generator, phase))
     }
 }
