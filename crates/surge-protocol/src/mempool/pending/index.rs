@@ -1,7 +1,6 @@
 //! Finds the uncommitted transactions of other nodes by id and by input.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, Hash},
     slice,
     sync::{
@@ -11,9 +10,11 @@ use std::{
 };
 
 use foldhash::fast::RandomState;
+use imbl::{OrdMap, OrdSet};
 use surge_consensus::{BundleHash, Timestamp, VerifiedBundle};
 use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 
+use super::PersistentMap;
 use crate::mempool::pool::{Mask, iter_masked};
 
 /// Where the transactions of a [`Group`] come from.
@@ -82,10 +83,10 @@ impl Group {
 type Location = (u64, usize);
 
 /// Locations by the hash of a key. Nearly every key has one, but a faulty pool can give it very many.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct LocationMap {
-    first: foldhash::HashMap<u64, Location>,
-    later: BTreeSet<(u64, Location)>,
+    first: PersistentMap<u64, Location>,
+    later: OrdSet<(u64, Location)>,
 }
 
 impl LocationMap {
@@ -102,7 +103,7 @@ impl LocationMap {
     }
 
     fn remove_location(&mut self, (hash, location): (u64, Location)) {
-        if !self.later.remove(&(hash, location)) {
+        if self.later.remove(&(hash, location)).is_none() {
             self.first.remove(&hash);
             let next = self.iter_locations(hash).next();
             if let Some(next) = next {
@@ -114,9 +115,8 @@ impl LocationMap {
 
     /// Iterates in ascending order.
     fn iter_locations(&self, hash: u64) -> impl Iterator<Item = Location> {
-        let later = self
-            .later
-            .range((hash, (0, 0))..=(hash, (u64::MAX, usize::MAX)));
+        let keys = (hash, (0, 0))..=(hash, (u64::MAX, usize::MAX));
+        let later = std::iter::once(keys).flat_map(|keys| self.later.range(keys));
         (self.first.get(&hash).into_iter())
             .chain(later.map(|(_, location)| location))
             .copied()
@@ -124,14 +124,14 @@ impl LocationMap {
 }
 
 /// A multimap that is built at its first lookup, so that only a node that has lookups pays for it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct LazyIndex<Key> {
     /// Returns a transaction's key with the given index.
     get_key: fn(&VerifiedTransaction, usize) -> Option<Key>,
     hasher: RandomState,
     entries: OnceLock<LocationMap>,
-    /// Insertions since the last lookup.
-    unread_count: AtomicUsize,
+    /// Insertions since the last lookup in this index or in a clone.
+    unread_count: Arc<AtomicUsize>,
 }
 
 impl<Key: Hash> LazyIndex<Key> {
@@ -140,7 +140,7 @@ impl<Key: Hash> LazyIndex<Key> {
             get_key,
             hasher: RandomState::default(),
             entries: OnceLock::new(),
-            unread_count: AtomicUsize::new(0),
+            unread_count: Arc::default(),
         }
     }
 
@@ -170,22 +170,17 @@ impl<Key: Hash> LazyIndex<Key> {
         for entry in self.iter_entries(sequence, group, new_mask & !old_mask) {
             entries.insert_location(entry);
         }
-        let unread_count = self.unread_count.get_mut();
-        *unread_count += entries.len() - previous_count;
+        let added_count = entries.len() - previous_count;
+        let unread_count = self.unread_count.fetch_add(added_count, Ordering::Relaxed) + added_count;
         // Beyond this, maintaining the entries has cost more than building them again.
-        if *unread_count <= entries.len() {
+        if unread_count <= entries.len() {
             self.entries = entries.into();
         }
     }
 
-    /// Iterates in order of arrival over the copies that have `key` or a key with the same hash.
-    fn iter_matches<'a>(
-        &'a self,
-        groups: &'a BTreeMap<u64, Group>,
-        key: Key,
-    ) -> impl Iterator<Item = Bundled<'a>> {
+    fn get_entries(&self, groups: &OrdMap<u64, Group>) -> &LocationMap {
         self.unread_count.store(0, Ordering::Relaxed);
-        let entries = self.entries.get_or_init(|| {
+        self.entries.get_or_init(|| {
             let mut entries = LocationMap::default();
             (groups.iter())
                 .flat_map(|(sequence, group)| {
@@ -193,16 +188,24 @@ impl<Key: Hash> LazyIndex<Key> {
                 })
                 .for_each(|entry| entries.insert_location(entry));
             entries
-        });
+        })
+    }
+
+    /// Iterates in order of arrival over the copies that have `key` or a key with the same hash.
+    fn iter_matches<'a>(
+        &'a self,
+        groups: &'a OrdMap<u64, Group>,
+        key: Key,
+    ) -> impl Iterator<Item = Bundled<'a>> {
         let hash = self.hasher.hash_one(key);
-        (entries.iter_locations(hash)).map(|(sequence, index)| groups[&sequence].get_bundled(index))
+        (self.get_entries(groups).iter_locations(hash)).map(|(sequence, index)| groups[&sequence].get_bundled(index))
     }
 }
 
 /// The uncommitted transactions of the pool. They have passed only the stateless checks.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(in crate::mempool) struct BundleIndex {
-    groups: BTreeMap<u64, Group>,
+    groups: OrdMap<u64, Group>,
     by_id: LazyIndex<TransactionId>,
     by_input: LazyIndex<OutputReference>,
 }
@@ -210,7 +213,7 @@ pub(in crate::mempool) struct BundleIndex {
 impl Default for BundleIndex {
     fn default() -> Self {
         Self {
-            groups: BTreeMap::new(),
+            groups: OrdMap::new(),
             by_id: LazyIndex::new(|transaction, index| (index == 0).then(|| transaction.id())),
             by_input: LazyIndex::new(|transaction, index| transaction.inputs().get(index).copied()),
         }
@@ -228,7 +231,12 @@ impl BundleIndex {
         };
     }
 
-    pub fn groups(&self) -> &BTreeMap<u64, Group> {
+    pub fn build_indexes(&self) {
+        self.by_id.get_entries(&self.groups);
+        self.by_input.get_entries(&self.groups);
+    }
+
+    pub fn groups(&self) -> &OrdMap<u64, Group> {
         &self.groups
     }
 

@@ -8,9 +8,10 @@ mod order;
 mod query;
 mod resolver;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, fast::RandomState};
+use imbl::{GenericHashMap, OrdMap, shared_ptr::DefaultSharedPtr};
 use surge_consensus::Timestamp;
 use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 
@@ -26,6 +27,9 @@ pub(super) use self::{
 };
 use super::{batches::Views, validation::TransitionCache};
 use crate::{BranchView, ChainView};
+
+/// A hash map whose clones share their unchanged entries.
+type PersistentMap<Key, Value> = GenericHashMap<Key, Value, RandomState, DefaultSharedPtr>;
 
 /// What queries see of the outputs of a tracked transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,15 +103,16 @@ impl PendingChange {
     }
 }
 
-/// An observer's copy of what admission reads.
-#[derive(Debug)]
+/// An observer's copy of what admission reads. Cloning is O(1), so a query can keep a snapshot
+/// while the view changes.
+#[derive(Clone, Debug)]
 pub struct PendingView {
     views: Views,
-    transitioned_ledger: TransitionCache,
-    tracked: BTreeMap<u64, Tracked>,
-    sequences: HashMap<TransactionId, u64>,
+    transitioned_ledger: Arc<TransitionCache>,
+    tracked: OrdMap<u64, Tracked>,
+    sequences: PersistentMap<TransactionId, u64>,
     /// The tracked and listed transaction that spends each input.
-    spenders: HashMap<OutputReference, TransactionId>,
+    spenders: PersistentMap<OutputReference, TransactionId>,
     /// The inputs of the pending admissions that the node cannot read.
     unreadable_spenders: Arc<HashMap<OutputReference, TransactionId>>,
     readers: ReaderIndex,
@@ -120,10 +125,10 @@ impl PendingView {
         let branch = Arc::new(BranchView::new(&chain.tip().ledger, Vec::new()));
         Self {
             views: Views { chain, branch },
-            transitioned_ledger: TransitionCache::default(),
-            tracked: BTreeMap::new(),
-            sequences: HashMap::default(),
-            spenders: HashMap::default(),
+            transitioned_ledger: Arc::default(),
+            tracked: OrdMap::new(),
+            sequences: PersistentMap::default(),
+            spenders: PersistentMap::default(),
             unreadable_spenders: Arc::default(),
             readers: ReaderIndex::default(),
             bundles: BundleIndex::default(),
@@ -158,10 +163,15 @@ impl PendingView {
             self.bundles.apply_change(group);
         }
         if !Arc::ptr_eq(&self.views.branch, &change.views.branch) {
-            self.transitioned_ledger = TransitionCache::default();
+            self.transitioned_ledger = Arc::default();
         }
         self.unreadable_spenders = change.unreadable_spenders;
         (self.views, self.is_complete) = (change.views, change.is_complete);
+    }
+
+    /// Builds the indexes that are otherwise built at their first lookup, so that later clones share them.
+    pub fn build_indexes(&self) {
+        self.bundles.build_indexes();
     }
 
     /// The chain on which the transactions are pending.

@@ -2,9 +2,8 @@
 //!
 //! A parent precedes its child, and a reader of an output precedes its spender. A cycle is a conflict.
 
-use std::collections::BTreeSet;
-
 use foldhash::HashSet;
+use imbl::OrdSet;
 use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 
 use super::{Conflict, WorkExhausted};
@@ -14,8 +13,8 @@ use crate::mempool::validation::TraversalBudget;
 const MAX_SUCCESSOR_EDGE_COUNT: usize = 128;
 
 /// Pairs of an output and a transaction that reads it.
-#[derive(Debug, Default)]
-pub(in crate::mempool) struct ReaderIndex(BTreeSet<(OutputReference, Option<TransactionId>)>);
+#[derive(Clone, Debug, Default)]
+pub(in crate::mempool) struct ReaderIndex(OrdSet<(OutputReference, Option<TransactionId>)>);
 
 impl ReaderIndex {
     pub fn insert_transaction(&mut self, transaction: &VerifiedTransaction) {

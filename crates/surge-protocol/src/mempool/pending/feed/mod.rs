@@ -13,6 +13,7 @@ use std::{
     sync::Arc,
 };
 
+use imbl::OrdMap;
 use indexmap::IndexSet;
 use itertools::{EitherOrBoth, Itertools};
 use surge_consensus::{AppliedBlock, ChainConfig, Height, Timestamp};
@@ -198,7 +199,7 @@ impl PendingFeed {
 /// value. Calls `visit` with each value and those of its bits that have changed.
 fn synchronize_map<Value: Clone, Bits: Default + PartialEq + std::ops::BitXor<Output = Bits>>(
     copy: &mut BTreeMap<u64, Value>,
-    source: &BTreeMap<u64, Value>,
+    source: &OrdMap<u64, Value>,
     get_bits: impl Fn(&Value) -> Bits,
     mut visit: impl FnMut(&Value, Bits),
 ) {
