@@ -14,7 +14,6 @@ import trustme
 from gateway import Wallet
 from support import TOKEN, wait_until
 
-# The location has only `proxy_pass`, so buffering and timeouts are nginx's defaults.
 NGINX_CONFIG = """
 daemon off;
 master_process off;
@@ -24,12 +23,16 @@ http {
     access_log off;
     client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp;
     uwsgi_temp_path temp; scgi_temp_path temp;
-    server {
-        listen 127.0.0.1:%(port)d ssl;
-        ssl_certificate server.pem;
-        ssl_certificate_key server.pem;
-        location /surge/ { proxy_pass %(upstream_url)s/; }
-    }
+    include site.conf;
+}
+"""
+# The location has only `proxy_pass`, so buffering and timeouts are nginx's defaults.
+MINIMAL_SITE = """
+server {
+    listen 443 ssl;
+    ssl_certificate /etc/nginx/surge.crt;
+    ssl_certificate_key /etc/nginx/surge.key;
+    location /surge/ { proxy_pass http://127.0.0.1:8100/; }
 }
 """
 
@@ -50,9 +53,9 @@ def run_process(*command):
 
 
 @contextlib.contextmanager
-def run_devnet(directory):
-    arguments = ["devnet", "--nodes", "3", "--confirmation-depth", "2", "--dir", directory]
-    with run_process(os.environ["SURGE_BINARY"], *arguments) as process:
+def run_devnet(directory, node_count=3):
+    arguments = ["devnet", "--nodes", str(node_count), "--confirmation-depth", "2"]
+    with run_process(os.environ["SURGE_BINARY"], *arguments, "--dir", directory) as process:
         assert any("is ready" in line for line in process.stdout), "surge devnet has exited"
         yield json.loads((directory / "devnet.json").read_bytes())
 
@@ -89,22 +92,44 @@ def private_devnet(tmp_path):
 
 
 @pytest.fixture
-def tls_proxy(devnet, tmp_path):
-    """An nginx in front of node 1."""
+def start_nginx(tmp_path):
+    """A function that runs an nginx site. It replaces only the addresses and the directory."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = listener.getsockname()
     authority = trustme.CA()
     authority.cert_pem.write_to_path(tmp_path / "ca.pem")
     certificate = authority.issue_cert("127.0.0.1")
-    certificate.private_key_and_cert_chain_pem.write_to_path(tmp_path / "server.pem")
-    values = {"port": address[1], "upstream_url": devnet.nodes[1]["api_url"]}
-    (tmp_path / "nginx.conf").write_text(NGINX_CONFIG % values)
+    certificate.cert_chain_pems[0].write_to_path(tmp_path / "surge.crt")
+    certificate.private_key_pem.write_to_path(tmp_path / "surge.key")
+    (tmp_path / "nginx.conf").write_text(NGINX_CONFIG)
 
     def is_listening():
         with socket.socket() as client:
             return client.connect_ex(address) == 0
 
-    with run_process("nginx", "-e", "stderr", "-p", tmp_path, "-c", "nginx.conf"):
+    def start_site(site, node_url):
+        for old, new in [
+            ("listen 443", f"listen 127.0.0.1:{address[1]}"),
+            ("127.0.0.1:8100", node_url.removeprefix("http://")),
+            ("/etc/nginx", str(tmp_path)),
+        ]:
+            assert old in site
+            site = site.replace(old, new)
+        (tmp_path / "site.conf").write_text(site)
+        stack.enter_context(
+            run_process("nginx", "-e", "stderr", "-p", tmp_path, "-c", "nginx.conf")
+        )
         wait_until(is_listening)
-        url = f"https://127.0.0.1:{address[1]}/surge"
-        yield SimpleNamespace(url=url, certificate_path=str(tmp_path / "ca.pem"))
+        url = f"https://127.0.0.1:{address[1]}"
+        return SimpleNamespace(url=url, certificate_path=str(tmp_path / "ca.pem"))
+
+    with contextlib.ExitStack() as stack:
+        yield start_site
+
+
+@pytest.fixture
+def tls_proxy(devnet, start_nginx):
+    """An nginx in front of node 1, under a path prefix."""
+    proxy = start_nginx(MINIMAL_SITE, devnet.nodes[1]["api_url"])
+    proxy.url += "/surge"
+    return proxy

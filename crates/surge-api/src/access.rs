@@ -2,8 +2,9 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
-use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
@@ -11,23 +12,20 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
-use governor::clock::{Clock, DefaultClock};
-use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
 use parking_lot::RwLock;
 use surge_crypto::Hash32;
 use tokio::sync::watch;
 
 use super::base_url::BaseUrlOptions;
-use super::config::{ApiConfig, RateLimit, Secret};
+use super::config::{ApiConfig, IpNetwork, Secret};
 use super::connections::Connection;
 use super::error::{ApiError, ApiResult};
-use super::origin::{has_trusted_host, is_cross_origin, is_public_route};
+use super::origin::{has_allowed_host, has_private_host, is_cross_origin, is_public_route};
+use crate::proxy::{find_client_address, is_forwarded};
+use crate::rate_limit::RateLimiter;
 
-#[derive(Clone)]
-struct Limiter {
-    buckets: Arc<DefaultKeyedRateLimiter<ClientId>>,
-    burst: NonZeroU32,
-}
+/// The routes whose handlers call [`Client::charge_batch`].
+const BATCH_PATHS: [&str; 2] = ["/v1/transactions", "/v1/transactions/status"];
 
 /// The unit to which every limit applies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -53,10 +51,11 @@ impl ClientId {
 
 /// Tokens are compared by hash, so the time of a comparison reveals nothing about them.
 pub struct AccessControl {
-    tokens: HashMap<Hash32, Option<Limiter>>,
+    tokens: HashMap<Hash32, Option<Arc<RateLimiter>>>,
     admin_token: Option<Hash32>,
-    anonymous_limiter: Option<Limiter>,
+    anonymous_limiter: Option<Arc<RateLimiter>>,
     allowed_hosts: Vec<String>,
+    trusted_proxies: Vec<IpNetwork>,
     /// Closes when a reload replaces this configuration.
     replacement: watch::Sender<()>,
 }
@@ -66,22 +65,19 @@ pub struct AccessControl {
 pub struct Client {
     pub id: ClientId,
     pub is_admin: bool,
-    /// False if a page of another site may have sent the request, and it has no token.
+    /// False without a token, if a proxy forwarded the request or a page of another site may have sent it.
     pub is_trusted: bool,
-    /// Whether the client is trusted, or `anonymous_rate_limit` declares the node a public gateway.
+    /// False without a token, if a page of another site may have sent the request, unless
+    /// `anonymous_rate_limit` declares the node a public gateway.
     pub may_create_index: bool,
-    limiter: Option<Limiter>,
+    limiter: Option<Arc<RateLimiter>>,
+    is_batch_charged: Arc<AtomicBool>,
 }
 
 impl AccessControl {
     pub fn new(config: &ApiConfig) -> Self {
         let hash_secret = |secret: &Secret| Hash32::digest(secret.0.as_bytes());
-        let create_limiter = |limit: RateLimit| Limiter {
-            buckets: Arc::new(RateLimiter::keyed(
-                Quota::per_second(limit.requests_per_s).allow_burst(limit.burst),
-            )),
-            burst: limit.burst,
-        };
+        let create_limiter = |limit| Arc::new(RateLimiter::new(limit));
         let tokens = config.tokens.iter();
         Self {
             tokens: tokens
@@ -95,6 +91,7 @@ impl AccessControl {
             admin_token: config.admin_token.as_ref().map(hash_secret),
             anonymous_limiter: config.anonymous_rate_limit.map(create_limiter),
             allowed_hosts: config.allowed_hosts.clone(),
+            trusted_proxies: config.trusted_proxies.clone(),
             replacement: watch::Sender::default(),
         }
     }
@@ -102,8 +99,7 @@ impl AccessControl {
     /// Releases the memory of the addresses whose buckets are full.
     pub fn remove_idle_clients(&self) {
         if let Some(limiter) = &self.anonymous_limiter {
-            limiter.buckets.retain_recent();
-            limiter.buckets.shrink_to_fit();
+            limiter.remove_idle_clients(Instant::now());
         }
     }
 
@@ -127,6 +123,7 @@ impl AccessControl {
         address: IpAddr,
         request: &Request,
     ) -> ApiResult<Client> {
+        let headers = request.headers();
         let is_admin = token.is_some() && token == self.admin_token;
         let (id, limiter) = match token {
             Some(token) if is_admin => (ClientId::Token(token), None),
@@ -134,7 +131,11 @@ impl AccessControl {
                 (ClientId::Token(token), self.tokens[&token].clone())
             }
             _ if self.admits_anonymous() => (
-                ClientId::from_address(address),
+                ClientId::from_address(find_client_address(
+                    address,
+                    headers,
+                    &self.trusted_proxies,
+                )?),
                 self.anonymous_limiter.clone(),
             ),
             _ => {
@@ -142,15 +143,20 @@ impl AccessControl {
                 return Err(ApiError::new(StatusCode::UNAUTHORIZED, message));
             }
         };
-        let is_host_trusted = has_trusted_host(request.headers(), &self.allowed_hosts);
-        if !(id.has_token() || is_host_trusted || is_public_route(request.uri().path())) {
-            let message = "this route needs a token, or a `Host` that is an IP address or is in `api.allowed_hosts`";
+        let is_host_allowed = has_allowed_host(headers, &self.allowed_hosts);
+        let is_host_trusted = is_host_allowed || has_private_host(headers);
+        let is_operator = is_host_allowed || (is_host_trusted && !is_forwarded(headers));
+        if !(id.has_token() || is_operator || is_public_route(request.uri().path())) {
+            let message = "this route needs a token, a `Host` that is in `api.allowed_hosts`, or a request to the node's IP address without a proxy";
             return Err(ApiError::new(StatusCode::FORBIDDEN, message));
         }
-        let is_trusted = id.has_token() || (is_host_trusted && !is_cross_origin(request.headers()));
+        let is_same_origin = !is_cross_origin(headers);
         Ok(Client {
-            is_trusted,
-            may_create_index: is_trusted || self.anonymous_limiter.is_some(),
+            is_trusted: id.has_token() || (is_operator && is_same_origin),
+            may_create_index: id.has_token()
+                || (is_host_trusted && is_same_origin)
+                || self.anonymous_limiter.is_some(),
+            is_batch_charged: Arc::default(),
             id,
             is_admin,
             limiter,
@@ -166,35 +172,30 @@ fn get_header_token(headers: &HeaderMap) -> Option<&[u8]> {
 }
 
 impl Client {
-    /// Charges a batch that counts as `request_count` requests, of which its admission took one.
+    /// Charges a request for one of [`BATCH_PATHS`], which counts as `request_count` requests. A
+    /// handler that runs again for the same request is not charged again.
     pub fn charge_batch(&self, request_count: usize) -> ApiResult<()> {
-        match &self.limiter {
-            Some(limiter) if request_count > limiter.burst.get() as usize => {
-                Err(ApiError::bad_request(format!(
-                    "the batch exceeds this client's burst of {} requests",
-                    limiter.burst
-                )))
-            }
-            _ => self.charge_requests(request_count.saturating_sub(1) as u32),
+        match self.is_batch_charged.swap(true, Ordering::Relaxed) {
+            true => Ok(()),
+            false => self.charge_requests(request_count.max(1)),
         }
     }
 
     /// Takes `request_count` from the client's bucket.
-    fn charge_requests(&self, request_count: u32) -> ApiResult<()> {
-        let (Some(limiter), Some(count)) = (&self.limiter, NonZeroU32::new(request_count)) else {
-            return Ok(());
-        };
-        let decision = limiter
-            .buckets
-            .check_key_n(&self.id, count)
-            .map_err(ApiError::bad_request)?;
-        decision.map_err(|refusal| {
-            ApiError::new(
-                StatusCode::TOO_MANY_REQUESTS,
-                "this client has exceeded its rate limit",
-            )
-            .with_retry_after(refusal.wait_time_from(DefaultClock::default().now()))
+    pub fn charge_requests(&self, request_count: usize) -> ApiResult<()> {
+        self.limiter.as_ref().map_or(Ok(()), |limiter| {
+            limiter.charge_requests(self.id, request_count, Instant::now())
         })
+    }
+
+    /// A batch is charged only once its size is known, so that its `Retry-After` covers all of it.
+    fn admit_request(&self, request: &Request) -> ApiResult<()> {
+        match &self.limiter {
+            Some(limiter) if BATCH_PATHS.contains(&request.uri().path()) => {
+                limiter.admit_upload(self.id, Instant::now())
+            }
+            _ => self.charge_requests(1),
+        }
     }
 }
 
@@ -242,29 +243,43 @@ fn abort_at_revocation(body: Body, access: Arc<RwLock<AccessControl>>, client: C
     ))
 }
 
+/// Returns the connection of `request`, and the hash of its token.
+fn get_credentials(request: &Request) -> (&Connection, Option<Hash32>) {
+    let extensions = request.extensions();
+    let (connection, options) = (extensions.get::<Arc<Connection>>())
+        .zip(extensions.get::<BaseUrlOptions>())
+        .expect("the server attaches the connection and the base URL's options to every request");
+    let token = (options.token.as_deref()).or(get_header_token(request.headers()));
+    (connection, token.map(Hash32::digest))
+}
+
+/// Passes every request without a charge, and attaches its [`Client`] if that has access.
+pub async fn attach_client(
+    State(access): State<Arc<RwLock<AccessControl>>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let (connection, token) = get_credentials(&request);
+    let client = (access.read()).identify_client(token, connection.address, &request);
+    if let Ok(client) = client {
+        request.extensions_mut().insert(client);
+    }
+    next.run(request).await
+}
+
 /// Passes `request` to `handle_request`, unless its client lacks a token or exceeds its rate limit.
 pub async fn run_authorized(
     access: &RwLock<AccessControl>,
     request: Request,
     handle_request: impl AsyncFnOnce(Client, Request) -> Response,
 ) -> Response {
-    let extensions = request.extensions();
-    let (connection, options) = (extensions.get::<Arc<Connection>>())
-        .zip(extensions.get::<BaseUrlOptions>())
-        .expect("the server attaches the connection and the base URL's options to every request");
-    let token = options
-        .token
-        .as_deref()
-        .or(get_header_token(request.headers()));
-    let client =
-        access
-            .read()
-            .identify_client(token.map(Hash32::digest), connection.address, &request);
+    let (connection, token) = get_credentials(&request);
+    let client = (access.read()).identify_client(token, connection.address, &request);
     let is_token_unknown =
         token.is_some() && !client.as_ref().is_ok_and(|client| client.id.has_token());
     let client = client.and_then(|client| {
         connection.record_request(client.id);
-        client.charge_requests(1).map(|()| client)
+        client.admit_request(&request).map(|()| client)
     });
     let mut response = match client {
         Ok(client) => handle_request(client, request).await,

@@ -1,7 +1,9 @@
 //! The `[api]` table of a node's configuration.
 
-use std::{fmt, net::SocketAddr, num::NonZeroU32};
+use std::net::{IpAddr, SocketAddr};
+use std::{fmt, num::NonZeroU32};
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 const MIN_SECRET_LENGTH: usize = 16;
@@ -19,6 +21,9 @@ pub struct ApiConfig {
     /// Public DNS names, without a port, under which a request needs no token to read the node's own state.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub allowed_hosts: Vec<String>,
+    /// The reverse proxies whose `X-Forwarded-For` gives the address of a client.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub trusted_proxies: Vec<IpNetwork>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub tokens: Vec<ApiToken>,
 }
@@ -31,6 +36,7 @@ impl ApiConfig {
             admin_token: None,
             anonymous_rate_limit: None,
             allowed_hosts: Vec::new(),
+            trusted_proxies: Vec::new(),
             tokens: Vec::new(),
         }
     }
@@ -39,6 +45,34 @@ impl ApiConfig {
 impl Default for ApiConfig {
     fn default() -> Self {
         Self::new(([127, 0, 0, 1], 8100).into())
+    }
+}
+
+/// An IP address, or a network in CIDR notation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct IpNetwork(IpNet);
+
+impl IpNetwork {
+    pub(crate) fn contains_address(self, address: IpAddr) -> bool {
+        self.0.contains(&address.to_canonical())
+    }
+}
+
+impl TryFrom<String> for IpNetwork {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let network = (text.parse()).or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
+        network.map(Self).map_err(|_| {
+            format!("expected an IP address or a network such as 10.0.0.0/8, found `{text}`")
+        })
+    }
+}
+
+impl From<IpNetwork> for String {
+    fn from(network: IpNetwork) -> Self {
+        network.0.to_string()
     }
 }
 

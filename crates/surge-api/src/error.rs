@@ -49,7 +49,7 @@ impl ApiError {
 
     pub fn with_retry_after(self, delay: Duration) -> Self {
         Self {
-            retry_after_s: Some((delay.as_millis() as u64).div_ceil(1_000).max(1)),
+            retry_after_s: Some(delay.as_nanos().div_ceil(1_000_000_000).max(1) as u64),
             ..self
         }
     }

@@ -5,9 +5,10 @@ use std::net::IpAddr;
 use axum::http::{HeaderMap, Uri, uri::Authority};
 
 /// The routes that a page on another origin may read. The others describe the node itself.
-const PUBLIC_PREFIXES: [&str; 14] = [
+const PUBLIC_PREFIXES: &[&str] = &[
     "/api/",
     "/openapi.json",
+    "/ready/wallets",
     "/v1/accounts",
     "/v1/addresses",
     "/v1/blocks",
@@ -17,6 +18,7 @@ const PUBLIC_PREFIXES: [&str; 14] = [
     "/v1/fees",
     "/v1/parameters",
     "/v1/pools/",
+    "/v1/stake",
     "/v1/status",
     "/v1/timing",
     "/v1/transactions",
@@ -39,19 +41,24 @@ fn parse_ip_address(host: &str) -> Option<IpAddr> {
     host.trim_matches(['[', ']']).parse().ok()
 }
 
+/// Returns whether the name in `Host` is one of `allowed_hosts`.
+pub fn has_allowed_host(headers: &HeaderMap, allowed_hosts: &[String]) -> bool {
+    let authority = get_header(headers, "host").and_then(|host| host.parse::<Authority>().ok());
+    authority.is_some_and(|authority| {
+        (allowed_hosts.iter()).any(|name| name.eq_ignore_ascii_case(authority.host()))
+    })
+}
+
 /// Returns false if a stranger may control the name in `Host`. Their page becomes same-origin
 /// with the node once that name resolves to the node's address (DNS rebinding).
-pub fn has_trusted_host(headers: &HeaderMap, allowed_hosts: &[String]) -> bool {
-    let is_trusted = |authority: Authority| {
+pub fn has_private_host(headers: &HeaderMap) -> bool {
+    let is_private = |authority: Authority| {
         let host = authority.host().to_ascii_lowercase();
         !host.contains('.')
             || parse_ip_address(&host).is_some()
             || PRIVATE_DOMAINS.iter().any(|domain| host.ends_with(domain))
-            || allowed_hosts
-                .iter()
-                .any(|name| name.eq_ignore_ascii_case(&host))
     };
-    get_header(headers, "host").is_none_or(|host| host.parse().is_ok_and(is_trusted))
+    get_header(headers, "host").is_none_or(|host| host.parse().is_ok_and(is_private))
 }
 
 /// Returns whether a browser sent the request for a page that is served neither by the node nor

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::Mutex;
 use surge_protocol::ChainView;
 use surge_protocol::mempool::{PendingChange, PendingQuery, PendingView};
 
@@ -15,8 +15,9 @@ const LATENCY_SAMPLE_COUNT: usize = 50_000;
 
 /// The mempool's limits bound its size.
 pub struct PendingTransactions {
-    view: RwLock<PendingView>,
-    /// Changes that arrived during a query, which the state machine must not wait for.
+    /// Locked only to update it and to take a snapshot.
+    view: Mutex<Arc<PendingView>>,
+    /// Changes that arrived while `view` was locked, which the state machine must not wait for.
     unapplied: Mutex<Vec<PendingChange>>,
     latencies_ms: Mutex<VecDeque<u32>>,
     pub subscriptions: PendingSubscriptions,
@@ -31,7 +32,7 @@ impl ApiState {
 impl PendingTransactions {
     pub fn new(chain: Arc<ChainView>) -> Self {
         Self {
-            view: RwLock::new(PendingView::new(chain)),
+            view: Mutex::new(PendingView::new(chain).into()),
             unapplied: Mutex::default(),
             latencies_ms: Mutex::default(),
             subscriptions: PendingSubscriptions::default(),
@@ -45,20 +46,19 @@ impl PendingTransactions {
         let excess_count = samples.len().saturating_sub(LATENCY_SAMPLE_COUNT);
         samples.drain(..excess_count);
         self.unapplied.lock().push(change);
-        if let Some(mut view) = self.view.try_write() {
+        if let Some(mut view) = self.view.try_lock() {
             self.update_view(&mut view);
         }
         self.subscriptions.notify_change();
     }
 
-    /// Returns the view with every change so far. The caller must not hold another guard of it.
-    pub fn read_view(&self) -> RwLockReadGuard<'_, PendingView> {
-        if self.unapplied.lock().is_empty() {
-            return self.view.read();
-        }
-        let mut view = self.view.write();
+    /// Returns a snapshot with every change so far. Holding it delays nobody.
+    pub fn read_view(&self) -> Arc<PendingView> {
+        let mut view = self.view.lock();
         self.update_view(&mut view);
-        RwLockWriteGuard::downgrade(view)
+        // Otherwise each snapshot would build them for itself.
+        view.build_indexes();
+        view.clone()
     }
 
     #[cfg(test)]
@@ -66,11 +66,11 @@ impl PendingTransactions {
         self.view.is_locked()
     }
 
-    fn update_view(&self, view: &mut PendingView) {
+    fn update_view(&self, view: &mut Arc<PendingView>) {
         let changes = std::mem::take(&mut *self.unapplied.lock());
         changes
             .into_iter()
-            .for_each(|change| view.apply_change(change));
+            .for_each(|change| Arc::make_mut(view).apply_change(change));
     }
 
     /// Returns the time from admission to inclusion of this node's latest transactions.
@@ -83,5 +83,32 @@ impl PendingTransactions {
             p50_ms: get_percentile(50)?,
             p99_ms: get_percentile(99)?,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use surge_protocol::BranchView;
+
+    use super::*;
+    use crate::testing::create_state;
+
+    #[test]
+    fn a_running_query_delays_no_later_one_and_keeps_its_view() {
+        let (state, network, _directory) = create_state();
+        let (chain, payment) = (state.get_view().chain, network.create_payment(0));
+        let (id, earlier) = (payment.id(), state.pending.read_view());
+        let branch = Arc::new(BranchView::new(&chain.tip().ledger, Vec::new()));
+        let change = PendingChange::from_admitted(chain, branch, [Some(payment)].into_iter());
+        state.pending.apply_change(change);
+        let ((sender, receiver), state) = (mpsc::channel(), state.clone());
+        std::thread::spawn(move || {
+            sender.send(state.pending.read_view().get_transaction(id).is_some())
+        });
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(20)), Ok(true));
+        assert!(earlier.get_transaction(id).is_none());
     }
 }

@@ -15,14 +15,14 @@ use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::access::{AccessControl, check_access};
+use super::access::{AccessControl, attach_client, check_access};
 use super::error::{ApiError, ApiResult, convert_rejection, distinguish_failure_from_absence};
 use super::limits::enforce_limits;
 use super::openapi::{Document, QueryParameters, add_error_responses, check_query_parameters};
 use super::origin::is_public_route;
 use super::quota::ClientQuotas;
 use super::submit::Submitter;
-use super::{ApiState, blockfrost, dashboard, v1};
+use super::{ApiState, blockfrost, dashboard, v1, wallet_readiness};
 
 /// What a handler can extract with `State`.
 #[derive(Clone, FromRef)]
@@ -51,7 +51,12 @@ pub fn create_router(
             DefaultBodyLimit::disable(),
         ))
         .routes(routes!(get_metrics))
-        .route_layer(from_fn_with_state(access, check_access))
+        .route_layer(from_fn_with_state(access.clone(), check_access))
+        .merge(
+            OpenApiRouter::new()
+                .routes(routes!(wallet_readiness::get_wallet_readiness))
+                .route_layer(from_fn_with_state(access, attach_client)),
+        )
         .routes(routes!(get_health))
         .routes(routes!(get_readiness))
         .split_for_parts();

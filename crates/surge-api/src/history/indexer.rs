@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use surge_consensus::{AppliedBlock, BlockHash, Height};
 use surge_storage::{Database, HistoryIndex, IndexedBlock, IndexedRange, StorageError};
 
+use super::INDEX_TIMEOUT;
 use super::reconciliation::Agreement;
 use super::terms::index_block;
 use crate::ApiState;
@@ -30,19 +31,31 @@ struct OpenIndex {
     failure: Option<StorageError>,
 }
 
+/// Locked while the block is indexed, which delays only the queries that need the result.
+type RecentBlock = Arc<Mutex<Option<Arc<IndexedBlock>>>>;
+
+/// The result of the background task, once the index has reached the confirmed block.
+#[derive(Clone, Copy)]
+struct Progress {
+    base_height: Height,
+    /// The end of the first update since then that did not reach it.
+    lagging_since: Option<Instant>,
+}
+
 pub struct Indexer {
+    progress: Mutex<Option<Progress>>,
     agreement: Mutex<Agreement>,
     open: Mutex<OpenIndex>,
     /// Held while the index is written.
     writer: Mutex<()>,
-    /// Held while a block is indexed, so that no two threads index the same one.
-    recent_blocks: Mutex<HashMap<(Height, BlockHash), Arc<IndexedBlock>>>,
+    recent_blocks: Mutex<HashMap<(Height, BlockHash), RecentBlock>>,
 }
 
 impl Indexer {
     pub fn new(confirmed: Arc<AppliedBlock>) -> Self {
         Self {
             agreement: Mutex::new(Agreement::Unknown(confirmed)),
+            progress: Mutex::default(),
             open: Mutex::default(),
             writer: Mutex::default(),
             recent_blocks: Mutex::default(),
@@ -131,11 +144,7 @@ impl Indexer {
             index.set_block_hash(height, record.block.hash)?;
             index.append_block(block)
         };
-        let cached = self
-            .recent_blocks
-            .lock()
-            .get(&(height, record.block.hash))
-            .cloned();
+        let cached = self.find_recent_block(height, record.block.hash);
         let result = match cached.ok_or_else(|| chain.decode_block_transactions(&record)) {
             Ok(block) => append_block(&block),
             Err(Ok(transactions)) => {
@@ -157,6 +166,11 @@ impl Indexer {
         result.map_err(report_failure)
     }
 
+    fn find_recent_block(&self, height: Height, hash: BlockHash) -> Option<Arc<IndexedBlock>> {
+        let entry = self.recent_blocks.lock().get(&(height, hash))?.clone();
+        entry.lock().clone()
+    }
+
     /// Returns the block at `height` if it is unconfirmed, or confirmed and still in memory.
     pub(super) fn get_recent_block(
         &self,
@@ -164,11 +178,14 @@ impl Indexer {
         height: Height,
         hash: BlockHash,
     ) -> ApiResult<Option<Arc<IndexedBlock>>> {
-        let mut recent_blocks = self.recent_blocks.lock();
-        let cached = recent_blocks.get(&(height, hash)).cloned();
-        let (None, Some(parent)) = (&cached, chain.view.get_block(height - 1)) else {
-            return Ok(cached);
+        let Some(parent) = chain.view.get_block(height - 1) else {
+            return Ok(self.find_recent_block(height, hash));
         };
+        let entry = Arc::clone(self.recent_blocks.lock().entry((height, hash)).or_default());
+        let mut entry = entry.lock();
+        if entry.is_some() {
+            return Ok(entry.clone());
+        }
         let get_owner = |reference: &_| match parent.ledger.get_output(reference) {
             Some(output) => Ok(output.address()),
             None => Err(ApiError::unavailable(format!(
@@ -176,11 +193,10 @@ impl Indexer {
             ))),
         };
         let transactions = chain.decode_block_transactions(&chain.get_block(height)?)?;
-        let block = Arc::new(index_block(&transactions, get_owner)?);
-        recent_blocks
+        *entry = Some(index_block(&transactions, get_owner)?.into());
+        (self.recent_blocks.lock())
             .retain(|(height, _), _| height + CACHED_CONFIRMED_COUNT > chain.view.confirmed.height);
-        recent_blocks.insert((height, hash), block.clone());
-        Ok(Some(block))
+        Ok(entry.clone())
     }
 }
 
@@ -188,8 +204,28 @@ impl Indexer {
 pub fn enable_history(state: &ApiState, client: &Client) -> ApiResult<()> {
     if client.may_create_index && state.indexer.open.lock().index.is_none() {
         std::fs::create_dir_all(state.database.get_history_path()).map_err(StorageError::Io)?;
+        // Wakes the background task.
+        state.view.send_modify(|_| {});
     }
     Ok(())
+}
+
+/// Fails with 503 unless the index has every block, and lags less than a query waits for it.
+pub fn require_current_index(state: &ApiState) -> ApiResult<()> {
+    let progress = *state.indexer.progress.lock();
+    let is_current = |progress: &Progress| {
+        (progress.lagging_since).is_none_or(|start| start.elapsed() < INDEX_TIMEOUT)
+    };
+    Err(ApiError::unavailable(match progress.filter(is_current) {
+        Some(Progress { base_height: 0, .. }) => return Ok(()),
+        Some(Progress { base_height, .. }) => {
+            format!("this node pruned the blocks up to height {base_height} before it indexed them")
+        }
+        None if state.database.get_history_path().exists() => {
+            "the history index has not reached the confirmed block".into()
+        }
+        None => "this node has no history index; send this request once with a token".into(),
+    }))
 }
 
 /// Follows the chain once the index exists, so that queries rarely have to.
@@ -213,15 +249,26 @@ pub async fn maintain_history(state: Arc<ApiState>) {
             result.map_err(|error| state.indexer.report_failure(error))?;
             chain.read_history()?;
         }
+        if let Some(range) = range.filter(|_| is_current) {
+            *state.indexer.progress.lock() = Some(Progress {
+                base_height: range.base_height,
+                lagging_since: None,
+            });
+        }
         ApiResult::Ok(is_current)
     };
     let mut receiver = state.view.subscribe();
     receiver.mark_changed();
     while receiver.changed().await.is_ok() {
-        let state = state.clone();
-        // After a failure, the next query or change of the view repeats the update.
-        if let Ok(Ok(false)) = tokio::task::spawn_blocking(move || update(state)).await {
-            receiver.mark_changed();
+        let task_state = state.clone();
+        match tokio::task::spawn_blocking(move || update(task_state)).await {
+            Ok(Ok(true)) => continue,
+            Ok(Ok(false)) => receiver.mark_changed(),
+            // The next query or change of the view repeats the update.
+            _ => {}
+        }
+        if let Some(progress) = &mut *state.indexer.progress.lock() {
+            progress.lagging_since.get_or_insert_with(Instant::now);
         }
     }
 }

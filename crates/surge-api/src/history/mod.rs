@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-pub use indexer::{Indexer, enable_history, maintain_history};
+pub use indexer::{Indexer, enable_history, maintain_history, require_current_index};
 use itertools::Itertools;
 use surge_consensus::Height;
 use surge_crypto::Hash28;

@@ -253,3 +253,36 @@ async fn a_batch_just_above_the_burst_is_not_told_to_retry() {
         assert_eq!(send_request(request).await.0, expected);
     }
 }
+
+fn get_retry_after(response: &reqwest::Response) -> std::time::Duration {
+    let text = response.headers()["retry-after"].to_str().unwrap();
+    std::time::Duration::from_secs(text.parse().unwrap())
+}
+
+#[tokio::test]
+async fn a_refused_batch_succeeds_at_its_first_retry() {
+    let config = "anonymous_rate_limit = { requests_per_s = 2, burst = 4 }";
+    let fixture = Fixture::start_with_config(toml::from_str(config).unwrap()).await;
+    let batch = json!({"transactions": vec!["80"; 4]});
+    let send_batch = async || {
+        let request = fixture.begin_request(Method::POST, "/v1/transactions");
+        request.json(&batch).send().await.unwrap()
+    };
+    let mut response = send_batch().await;
+    while response.status() == 200 {
+        response = send_batch().await;
+    }
+    assert_eq!(response.status(), 429);
+    tokio::time::sleep(get_retry_after(&response)).await;
+    assert_eq!(send_batch().await.status(), 200);
+}
+
+#[tokio::test]
+async fn a_batch_above_the_burst_gets_400_even_without_remaining_requests() {
+    let config = "anonymous_rate_limit = { requests_per_s = 1, burst = 4 }";
+    let fixture = Fixture::start_with_config(toml::from_str(config).unwrap()).await;
+    while fixture.get_status_code("/v1/status").await == 200 {}
+    let request = fixture.begin_request(Method::POST, "/v1/transactions");
+    let (status, body) = send_request(request.json(&json!({"transactions": vec!["80"; 5]}))).await;
+    assert_eq!(status, 400, "{body}");
+}

@@ -11,14 +11,17 @@ mod known_issues;
 mod large_responses;
 mod origin;
 mod outputs;
+mod page_benchmark;
 mod paging;
 mod pending_feed;
+mod proxy;
 mod pruning;
 mod queries;
 mod restored_index;
 mod snapshot_import;
 mod submission;
 mod void_bodies;
+mod wallet_readiness;
 
 use std::sync::Arc;
 

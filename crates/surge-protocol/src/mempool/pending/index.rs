@@ -171,7 +171,8 @@ impl<Key: Hash> LazyIndex<Key> {
             entries.insert_location(entry);
         }
         let added_count = entries.len() - previous_count;
-        let unread_count = self.unread_count.fetch_add(added_count, Ordering::Relaxed) + added_count;
+        let unread_count =
+            self.unread_count.fetch_add(added_count, Ordering::Relaxed) + added_count;
         // Beyond this, maintaining the entries has cost more than building them again.
         if unread_count <= entries.len() {
             self.entries = entries.into();
@@ -198,7 +199,8 @@ impl<Key: Hash> LazyIndex<Key> {
         key: Key,
     ) -> impl Iterator<Item = Bundled<'a>> {
         let hash = self.hasher.hash_one(key);
-        (self.get_entries(groups).iter_locations(hash)).map(|(sequence, index)| groups[&sequence].get_bundled(index))
+        (self.get_entries(groups).iter_locations(hash))
+            .map(|(sequence, index)| groups[&sequence].get_bundled(index))
     }
 }
 
