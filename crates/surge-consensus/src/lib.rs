@@ -102,8 +102,7 @@ pub use operational_certificate::{KesError, OperationalCertificate};
 pub use parameter_update::{ProposalError, TIMING_PREFIX};
 pub use parameters::{ChainRule, ConsensusParameters, LaneTiming, Parameters, WorkLimits};
 pub use praos::{
-    HeaderError, LeaderProof, PraosState, evaluate_leadership, is_preferred, is_tie_open,
-    verify_issuer,
+    HeaderError, LeaderProof, PraosState, TieRank, break_tie, evaluate_leadership, verify_issuer,
 };
 pub use stake::{EpochContext, StakeDistribution, StakeSnapshot};
 pub use stake_bound::{BlockDelays, compute_stake_bound};

@@ -62,6 +62,10 @@ pub enum Problem {
     HistoryConflict(HistorySource, Height),
     #[error("the node is reading its pending transactions from disk, so it admits no others")]
     LoadingAdmissions,
+    #[error(
+        "over a third of the recent blocks took more than three quarters of min_gap_slots to reach this node; check its clock, link and CPU. If most nodes report this, the chain tolerates less adversarial stake, and the pools must endorse a longer gap"
+    )]
+    SlowBlocks,
     #[error("confirmation has paused, because less than 75% of stake votes for checkpoints")]
     NoQuorum,
     #[error(

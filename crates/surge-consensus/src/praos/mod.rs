@@ -2,6 +2,7 @@
 //! chain selection.
 
 mod leader;
+mod ties;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use surge_crypto::Hash32;
 use surge_ledger::{PoolId, Slot};
 
 pub use self::leader::{LeaderProof, evaluate_leadership};
+pub use self::ties::{TieRank, break_tie};
 use crate::stake::ValidatorSet;
 use crate::{
     BlockBody, BlockHash, ChainConfig, ChainRule, Committee, EbProposalError, EpochContext, Header,
@@ -324,37 +326,4 @@ fn check_declarations(
         proposal.check_fields(config, parameters)?;
     }
     Ok(())
-}
-
-/// Returns whether the chain that ends in `candidate` replaces the one that ends in `current`
-/// (`None` for genesis).
-///
-/// The longer chain wins. At equal length under a minimum gap, the earlier slot wins, because it
-/// permits an earlier child, and then the lower VRF randomness; [`is_tie_open`] limits that in time.
-/// Without a gap the lower randomness wins, but only between blocks at most Δ apart: otherwise a
-/// late block could displace one that its producer must have seen.
-pub fn is_preferred(timing: &Timing, candidate: &Header, current: Option<&Header>) -> bool {
-    let Some(current) = current else {
-        return true;
-    };
-    if candidate.height != current.height {
-        return candidate.height > current.height;
-    }
-    if candidate.slot == current.slot && candidate.issuer() == current.issuer() {
-        // The owner of a stolen KES key wins with a new certificate.
-        return candidate.operational_certificate.counter > current.operational_certificate.counter;
-    }
-    if timing.has_gap() && candidate.slot != current.slot {
-        return candidate.slot < current.slot;
-    }
-    candidate.slot.abs_diff(current.slot) <= timing.delta_slots
-        && candidate.leader_proof.randomness < current.leader_proof.randomness
-}
-
-/// Returns whether a block of equal height may still replace a tip of `tip_slot` in `current_slot`.
-///
-/// Once the tip's gap has passed, every leader can extend it. A switch would then gain no slot, and
-/// only discard the endorser blocks that the tip anchors.
-pub fn is_tie_open(timing: &Timing, tip_slot: Slot, current_slot: Slot) -> bool {
-    !timing.has_gap() || current_slot < tip_slot.saturating_add(timing.min_gap_slots)
 }

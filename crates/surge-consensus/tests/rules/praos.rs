@@ -175,16 +175,9 @@ fn a_new_operational_certificate_revokes_the_old_one() {
         forge_edited(&network, |_, _| {}),
         block.header.as_ref().unwrap(),
     );
-    assert!(is_preferred(
-        &network.config.initial_timing,
-        new_header,
-        Some(&old_header)
-    ));
-    assert!(!is_preferred(
-        &network.config.initial_timing,
-        &old_header,
-        Some(new_header)
-    ));
+    let (old_rank, new_rank) = (TieRank::from(&old_header), TieRank::from(new_header));
+    assert!(new_rank.is_preferred(&network.config.initial_timing, &old_rank));
+    assert!(!old_rank.is_preferred(&network.config.initial_timing, &new_rank));
 }
 
 #[test]
@@ -198,18 +191,13 @@ fn the_tie_break_applies_only_within_delta() {
     };
     let current = create_header(5, 100, 2);
     for (height, slot, randomness, expected) in [
-        (6, 900, 9, true),
-        (4, 101, 1, false),
         (5, 105, 1, true),
         (5, 106, 1, false),
         (5, 101, 3, false),
         (5, 100, 2, false),
     ] {
-        let actual = is_preferred(
-            &network.config.initial_timing,
-            &create_header(height, slot, randomness),
-            Some(&current),
-        );
+        let actual = TieRank::from(&create_header(height, slot, randomness))
+            .is_preferred(&network.config.initial_timing, &(&current).into());
         assert_eq!(actual, expected, "height {height}, slot {slot}");
     }
 }

@@ -9,7 +9,7 @@ use surge_consensus::{
 
 use super::{Chain, ChainJobResult, ChainPoint, tree::BlockTree};
 use crate::{
-    Effects, Job, JobPriority, Notification, Priority, cost, diffusion::Diffusion,
+    Effects, Job, JobPriority, Notification, Priority, Problem, cost, diffusion::Diffusion,
     endorsement::Endorsement,
 };
 
@@ -101,11 +101,24 @@ impl Chain {
             .map_or(self.tree.root().into(), ChainPoint::from)
     }
 
+    /// Reports that many blocks arrive too late for the stake bound of the minimum gap.
+    pub fn find_delay_problem(&self) -> Option<Problem> {
+        self.delays.is_near_gap().then_some(Problem::SlowBlocks)
+    }
+
     /// Records the result of fork choice, and reports it if it has changed.
     pub(super) fn set_adopted_tip(&mut self, effects: &mut Effects, tip: BlockHash) {
+        let previous_height = self.get_adopted_point().height;
         let previous_tip = mem::replace(&mut self.adopted_tip, tip);
         if previous_tip == tip {
             return;
+        }
+        if let Some(header) = self.tree.get_header(&tip)
+            && header.height > previous_height
+            && effects.readiness.may_report_chain()
+        {
+            let delay = (effects.now).duration_since(self.config.get_slot_start(header.slot));
+            self.delays.record_delay(&effects.limits.chain, delay);
         }
         let ancestry = self.tree.iter_ancestry(&tip);
         let new_headers = Vec::from_iter(

@@ -12,6 +12,8 @@ impl Chain {
             execution_lag_blocks: self.tree.iter_unexecuted(&self.adopted_tip).count() as u64,
             /// Height of the newest confirmed block
             confirmed_height: self.view.confirmed.height,
+            /// The 95th percentile of the time from a slot until this node adopted its block, over 64 heights
+            block_delay_microseconds: self.delays.compute_high_delay().as_micros() as u64,
             /// Blocks undone by a fork switch
             rolled_back_blocks_total: self.rolled_back_count,
             /// Blocks with a valid header that failed validation

@@ -7,6 +7,7 @@
 mod adoption;
 mod catch_up;
 mod confirmation;
+mod delays;
 mod execution;
 mod fork_choice;
 mod header_server;
@@ -34,8 +35,9 @@ use tracing::{error, warn};
 pub use self::message::{ChainMessage, MAX_HEADER_BATCH_COUNT};
 pub(crate) use self::{catch_up::ReplayMode, required_history::RequiredBlock};
 use self::{
-    confirmation::Confirmation, execution::Execution, header_server::HeaderServer,
-    header_sync::HeaderSync, required_history::RequiredHistory, tree::BlockTree,
+    confirmation::Confirmation, delays::BlockDelayMonitor, execution::Execution,
+    header_server::HeaderServer, header_sync::HeaderSync, required_history::RequiredHistory,
+    tree::BlockTree,
 };
 use crate::{
     ChainPoint, ChainView, Effects, JobId, PeerId, Priority, RecoveredState,
@@ -122,6 +124,7 @@ pub(crate) struct Chain {
     events: VecDeque<ChainEvent>,
     rolled_back_count: u64,
     invalid_count: u64,
+    delays: BlockDelayMonitor,
 }
 
 impl Chain {
@@ -157,6 +160,7 @@ impl Chain {
             events: VecDeque::new(),
             rolled_back_count: 0,
             invalid_count: 0,
+            delays: BlockDelayMonitor::default(),
             config,
         }
     }

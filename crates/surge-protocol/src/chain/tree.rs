@@ -12,7 +12,7 @@ use std::{
 use indexmap::IndexSet;
 use surge_consensus::{
     AdoptedBlock, Anchor, AppliedBlock, BlockHash, ChainConfig, Header, HeaderError, Height,
-    PraosState, Timing, is_preferred, is_tie_open,
+    PraosState, TieRank, Timing, break_tie,
 };
 use surge_ledger::Slot;
 
@@ -305,30 +305,18 @@ impl BlockTree {
         let mut candidates =
             Vec::from_iter(descendants.take_while(|header| Some(header.height) == max_height));
         candidates.reverse();
-        let current = candidates
-            .iter()
-            .copied()
-            .find(|header| header.hash() == current_tip);
-        let Some(timing) = self.find_tie_timing(candidates.iter().copied()) else {
-            return base;
-        };
-        if current.is_some_and(|tip| !is_tie_open(&timing, tip.slot, current_slot)) {
-            return current_tip;
-        }
-        let best = candidates.into_iter().fold(current, |best, candidate| {
-            if is_preferred(&timing, candidate, best) {
-                Some(candidate)
-            } else {
-                best
-            }
-        });
-        best.map_or(base, Header::hash)
+        let timing = self.find_tie_timing(candidates.iter().copied());
+        let ranks = Vec::from_iter(
+            candidates
+                .into_iter()
+                .map(|header| (header.hash(), header.into())),
+        );
+        timing
+            .and_then(|timing| break_tie(&timing, &ranks, current_tip, current_slot))
+            .unwrap_or(base)
     }
 
     /// Returns whether to fetch the blocks up to `leaf`, which is at least as high as `tip`.
-    ///
-    /// A block that loses a tie may still get a child, which then needs no second fetch. But a gap
-    /// comes with several elections per height, and each could cost every node two bodies.
     pub fn is_worth_fetching(
         &self,
         leaf: &Header,
@@ -336,12 +324,11 @@ impl BlockTree {
         current_slot: Slot,
     ) -> bool {
         let tie = tip.filter(|tip| tip.height == leaf.height);
-        let timing = tie.and_then(|tip| self.find_tie_timing([tip, leaf]));
-        tie.zip(timing.filter(Timing::has_gap))
-            .is_none_or(|(tip, timing)| {
-                is_preferred(&timing, leaf, Some(tip))
-                    && is_tie_open(&timing, tip.slot, current_slot)
+        tie.is_none_or(|tip| {
+            self.find_tie_timing([tip, leaf]).is_none_or(|timing| {
+                TieRank::from(leaf).is_worth_fetching(&timing, &tip.into(), current_slot)
             })
+        })
     }
 
     /// Returns the timing of the latest of `headers`, so that one rule orders a tie that spans epochs.

@@ -31,6 +31,8 @@ pub struct ChainLimits {
     pub draft_lead: Duration,
     /// How long after the start of its slot a block may wait for its draft. It is a part of Δ.
     pub draft_timeout: Duration,
+    /// Three quarters of the minimum gap, if there is one: the most that Δ may be.
+    pub max_block_delay: Option<Duration>,
     /// A peer's requests for headers beyond this rate are dropped.
     pub headers_per_s: u64,
     /// The farthest justified block that snapshot sync reaches. All bodies up to it are held in memory.
@@ -49,6 +51,7 @@ impl ChainLimits {
             max_execution_lag: base.vote_deadline,
             draft_lead: (base.delta / 5).max(4 * TICK_INTERVAL),
             draft_timeout: (base.delta / 10).max(2 * TICK_INTERVAL),
+            max_block_delay: base.timing.has_gap().then(|| base.min_gap * 3 / 4),
             headers_per_s: (HEADER_SERVICE_SPAN.div_duration_f64(base.block_interval) as u64)
                 .min(base.link_bytes_per_s / LINK_BYTES_PER_SERVED_HEADER)
                 .max(MIN_HEADERS_PER_S),

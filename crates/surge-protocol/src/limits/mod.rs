@@ -44,6 +44,8 @@ pub struct BaseQuantities {
     pub timing: Timing,
     /// Mean time between two ranking blocks.
     pub block_interval: Duration,
+    /// Least time between a ranking block and its child.
+    pub min_gap: Duration,
     /// Praos's delay bound Δ.
     pub delta: Duration,
     pub checkpoint_round: Duration,
@@ -69,6 +71,7 @@ impl BaseQuantities {
         Self {
             timing,
             block_interval: convert_slots(timing.slots_per_block),
+            min_gap: convert_slots(timing.min_gap_slots),
             delta: convert_slots(timing.delta_slots),
             checkpoint_round: Duration::from_millis(timing.checkpoint_round_ms),
             header_diffusion: Duration::from_millis(timing.header_diffusion_ms),

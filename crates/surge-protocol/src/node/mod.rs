@@ -168,6 +168,7 @@ impl Node {
             self.own_blocks.find_problem(effects.now),
             self.own_blocks.find_future_signature(&self.config, effects),
             self.sync.backfill.find_problem(effects),
+            self.chain.find_delay_problem(),
             (self.health.progress).check_quorum(effects, self.finality.justified().round),
             (self.mempool.is_loading_admissions()).then_some(crate::Problem::LoadingAdmissions),
         ];

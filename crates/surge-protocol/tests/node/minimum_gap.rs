@@ -1,7 +1,9 @@
 //! Ties between siblings, and the bodies that a node fetches, under a minimum gap.
 
+use std::time::Duration;
+
 use surge_consensus::{testing::*, *};
-use surge_protocol::chain::ChainMessage;
+use surge_protocol::{Problem, chain::ChainMessage};
 
 use crate::harness::Harness;
 
@@ -107,4 +109,23 @@ fn losing_sibling_is_fetched_only_once_it_has_a_child() {
     harness.send_message(ChainMessage::Tip((&child.header).into()));
     harness.run_for_ms(500);
     assert_eq!(harness.get_tip().hash, child.header.hash());
+}
+
+#[test]
+fn node_reports_slow_blocks_only_while_a_third_of_them_approach_the_gap() {
+    let mut harness = create_harness();
+    let mut send_blocks = |count, delay_ms| {
+        for _ in 0..count {
+            let block = harness.forge_block(&harness.get_tip(), BlockContent::default());
+            let slot_start = harness.network.config.get_slot_start(block.header.slot);
+            harness.run_until(slot_start + Duration::from_millis(delay_ms));
+            harness.send_block(&block);
+        }
+        harness.readiness.problems().contains(&Problem::SlowBlocks)
+    };
+    assert!(!send_blocks(30, 700));
+    assert!(!send_blocks(21, 800));
+    assert!(send_blocks(1, 800));
+    assert!(send_blocks(53, 0));
+    assert!(!send_blocks(1, 0));
 }

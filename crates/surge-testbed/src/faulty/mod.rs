@@ -14,6 +14,7 @@ mod inbound_slots;
 mod late_data;
 mod late_equivocation;
 mod private_certificates;
+mod siblings;
 mod spam;
 mod stale_position;
 mod unseen;
@@ -32,6 +33,7 @@ use self::{
     context::Context,
     inbound_slots::{InboundSlots, SlotUse},
     private_certificates::PrivateCertificates,
+    siblings::{SiblingMode, Siblings},
     unseen::Content,
     unseen_body::UnseenBodies,
 };
@@ -124,6 +126,10 @@ fn create_behavior(fault: &FaultRecord) -> Option<Box<dyn Behavior>> {
         }
         FaultKind::WithholdData => Box::new(withholding::DataWithholding::default()),
         FaultKind::ConflictingBlock => Box::new(conflicting_block::ConflictingBlocks::default()),
+        FaultKind::SiblingBlocks => Box::new(Siblings::new(SiblingMode::Flood)),
+        FaultKind::LateRelease => Box::new(Siblings::new(SiblingMode::Late)),
+        FaultKind::LateFullRelease => Box::new(Siblings::new(SiblingMode::LateFull)),
+        FaultKind::HiddenBodies => Box::new(Siblings::new(SiblingMode::HiddenBody)),
         FaultKind::Spam => Box::new(spam::Spam::default()),
         FaultKind::UnseenBodies => Box::new(UnseenBodies {
             is_void: false,

@@ -66,6 +66,14 @@ pub enum FaultKind {
     WithholdData,
     /// The targets forge ranking blocks that conflict with pending endorser blocks.
     ConflictingBlock,
+    /// The targets spend each election on two full siblings of the tip.
+    SiblingBlocks,
+    /// The targets withhold each block until it can replace the tip in a tie.
+    LateRelease,
+    /// Like `LateRelease`, with two full bodies per election.
+    LateFullRelease,
+    /// The targets sign three full bodies per election, and serve only the unflooded one, to one peer.
+    HiddenBodies,
     /// The targets flood their peers with useless messages.
     Spam,
     /// The targets' clocks are offset by `skew_ms`.

@@ -2,7 +2,7 @@
 
 use crate::run::{Run, describe_fault, describe_surge};
 
-/// Epochs of 100 s. Version 5 applies 185 s after the start of the load, and the gap at 285 s.
+/// Epochs of 60 s. Version 5 applies 105 s after the start of the load, and the gap at 165 s.
 const TIMING_CHANGE: &str = "
     protocol_version = 4
     upgrade_epoch = 2
@@ -10,7 +10,7 @@ const TIMING_CHANGE: &str = "
     slots_per_block = 16
     delta_slots = 3
     confirmation_depth = 3
-    epoch_length_slots = 400
+    epoch_length_slots = 240
     [chain.timing_change]
     epoch = 3
     min_gap_slots = 4
@@ -20,7 +20,7 @@ const TIMING_CHANGE: &str = "
     checkpoint_round_ms = 2000
     follow_up_interval_ms = 750
 ";
-const CHANGE_S: u32 = 285;
+const CHANGE_S: u32 = 165;
 
 fn list_gaps(run: &Run, period_s: std::ops::Range<u32>) -> Vec<u64> {
     let slots = Vec::from_iter(run.iter_blocks(period_s).map(|block| block.header.slot));
@@ -33,7 +33,7 @@ fn chain_of_version_4_moves_to_a_gap_under_load_despite_restarts() {
     let faults = [
         describe_fault("kill", 0..1, CHANGE_S - 5..CHANGE_S + 3),
         describe_fault("wipe_disk", 1..2, CHANGE_S + 20..CHANGE_S + 25),
-        describe_fault("kill", 2..3, 170..CHANGE_S + 50),
+        describe_fault("kill", 2..3, 90..CHANGE_S + 50),
     ];
     let run = Run::new(&format!(
         "{TIMING_CHANGE}{}{}",
@@ -54,4 +54,43 @@ fn chain_of_version_4_moves_to_a_gap_under_load_despite_restarts() {
     }
     run.assert_counted("skipped_blocks_total", None);
     run.assert_all_landed();
+}
+
+/// Runs `kind` at 2 of 9 pools, at the timing of `docs/protocol.md` for a gap.
+fn run_attack(kind: &str) -> Run {
+    let chain = "slot_length_ms = 125\nmin_gap_slots = 8\nslots_per_block = 11\ndelta_slots = 5\n";
+    let fault = describe_fault(kind, 7..9, 0..60);
+    let run = Run::new(&format!("{chain}{}{fault}", describe_surge(9, 60)));
+    run.assert_all_landed();
+    run
+}
+
+fn count_faulty_blocks(run: &Run) -> usize {
+    let blocks = run.iter_blocks(1..60);
+    blocks
+        .filter(|block| !run.plan.is_honest_pool(block.header.issuer()))
+        .count()
+}
+
+#[test]
+fn siblings_that_lose_every_tie_are_never_adopted() {
+    let run = run_attack("sibling_blocks");
+    run.assert_counted("faulty_actions_total", Some("sibling_block"));
+    assert_eq!(count_faulty_blocks(&run), 0);
+}
+
+#[test]
+fn surge_lands_while_withheld_siblings_replace_tips() {
+    for (kind, is_full) in [("late_release", false), ("late_full_release", true)] {
+        let run = run_attack(kind);
+        assert!(count_faulty_blocks(&run) > 0, "{kind}");
+        assert_eq!(run.report.chain.void_block_count > 0, is_full);
+    }
+}
+
+#[test]
+fn body_that_one_node_receives_reaches_the_winning_chain() {
+    let run = run_attack("hidden_bodies");
+    run.assert_counted("equivocations_total", None);
+    assert!(count_faulty_blocks(&run) > 0);
 }
