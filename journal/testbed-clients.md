@@ -131,3 +131,10 @@ offer: a doubled middle fee outbids a high first one, and the node is right to p
 
 Each settlement scanned its market's open orders for those that its node had seen. The order book now
 has an index by node and one by trader.
+
+## A batcher that never settled again
+
+After an attack, half of the orders missed although payments landed. The batcher forgot a cancellation 60 s after
+its refusal. If its replacement landed later, the batcher put the spent order into every settlement, and got 400
+until the run's timeout. It now keeps every transaction until that has landed. The example exchange's batcher keeps
+no such record, because it derives the open orders from the feed.

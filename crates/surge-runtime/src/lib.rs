@@ -3,3 +3,5 @@
 pub mod clock;
 pub mod log_queue;
 pub mod metrics;
+#[cfg(target_os = "linux")]
+mod scheduling;

@@ -46,6 +46,8 @@ impl Metrics {
         registry.register(Box::new(
             prometheus::process_collector::ProcessCollector::for_self(),
         ))?;
+        #[cfg(target_os = "linux")]
+        registry.register(Box::new(crate::scheduling::SchedulingCollector::new()?))?;
         let add_counter = |name, help| register(&registry, IntCounter::new(name, help)?);
         let add_gauge = |name, help| register(&registry, IntGauge::new(name, help)?);
         let add_counters = |name, help, labels: &[&str]| {

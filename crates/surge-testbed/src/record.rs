@@ -2,14 +2,14 @@
 //!
 //! [`Client`](crate::client::Client) builds a [`RunRecord`]; the checker and the report read it.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU32, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use strum::EnumCount;
 pub use surge_api::types::BlockPoint;
 use surge_api::types::{Inclusion, TransactionStatus};
-use surge_consensus::BlockHash;
+use surge_consensus::{AnnouncementId, BlockHash};
 use surge_ledger::{PoolId, TransactionId};
 
 use crate::{
@@ -60,6 +60,9 @@ pub struct RunRecord {
     pub faults: Vec<FaultRecord>,
     /// Answers to status queries made while the run went on.
     pub status_samples: Vec<StatusSample>,
+    /// The rows that a node reported as included, and after a rollback as pending again, by their
+    /// index in `rows`, in ascending order. `None` in a merged record.
+    pub withdrawn_rows: Option<Vec<u32>>,
     /// Mean share of the host's CPU in use in the busiest half minute. `None` in a simulation.
     pub host_cpu_fraction: Option<f64>,
     /// Share of the transaction bytes in all bundles that are second or later copies. Only a
@@ -300,6 +303,8 @@ pub struct NodeRecord {
     pub events: Vec<NodeEvent>,
     /// When the node selected each block to forge on. Its `Block` event follows its execution.
     pub adoptions: Vec<(BlockHash, RunTime)>,
+    /// In the order in which the node received their announcements.
+    pub ebs: Vec<EbTimes>,
     /// In order of time, one per [`SAMPLE_INTERVAL`](crate::client::SAMPLE_INTERVAL).
     pub samples: Vec<CounterSample>,
     /// When the node lacked data of blocks that it had applied. An open period ends at `RunTime::MAX`.
@@ -308,6 +313,61 @@ pub struct NodeRecord {
     pub metrics: MetricSeries,
     /// The time from which nothing is known, if the record of the node's host is incomplete.
     pub truncated_at_ms: Option<RunTime>,
+}
+
+/// A step that each node takes for an endorser block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount)]
+pub enum EbPhase {
+    Announced,
+    Validated,
+    Voted,
+    Certified,
+}
+
+/// When one node finished each phase of one endorser block. A large run has millions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EbTimes {
+    /// The leading bytes of the announcement's id.
+    pub id_prefix: u32,
+    pub slot: u32,
+    /// By [`EbPhase`].
+    times_ms: [Option<NonZeroU32>; EbPhase::COUNT],
+}
+
+impl EbTimes {
+    pub fn get_time_ms(&self, phase: EbPhase) -> Option<RunTime> {
+        self.times_ms[phase as usize].map(RunTime::from)
+    }
+}
+
+/// A node's report that it finished a phase of an endorser block.
+#[derive(Clone, Copy, Debug)]
+pub struct EbEvent {
+    pub id: AnnouncementId,
+    pub phase: EbPhase,
+    /// Set if `phase` is `Announced`.
+    pub slot: Option<u64>,
+}
+
+impl NodeRecord {
+    /// Records `event`, unless it repeats an earlier one or its announcement is unknown.
+    pub fn add_eb_event(&mut self, at_ms: RunTime, event: EbEvent) {
+        /// Several times as many EBs as a node reports at once.
+        const MAX_SEARCH_COUNT: usize = 256;
+        let id_prefix = u32::from_le_bytes(std::array::from_fn(|index| event.id.0.0[index]));
+        let mut times_ms = [None; EbPhase::COUNT];
+        times_ms[event.phase as usize] = NonZeroU32::new(at_ms);
+        let mut recent_ebs = self.ebs.iter_mut().rev().take(MAX_SEARCH_COUNT);
+        if let Some(eb) = recent_ebs.find(|eb| eb.id_prefix == id_prefix) {
+            eb.times_ms = std::array::from_fn(|index| eb.times_ms[index].or(times_ms[index]));
+        } else if let Some(slot) = event.slot {
+            self.ebs.push(EbTimes {
+                id_prefix,
+                slot: slot as u32,
+                times_ms,
+            });
+        }
+    }
 }
 
 /// One observation of a node.
@@ -345,7 +405,8 @@ pub enum NodeEventKind {
     },
 }
 
-/// A protocol counter that the report reads. Its metric is its name in snake case and `_total`.
+/// A counter that the report reads. Its metric is its name in snake case and `_total`, unless the
+/// driver derives it from a metric with labels.
 #[derive(Clone, Copy, Debug, strum::EnumCount, strum::EnumString)]
 #[strum(serialize_all = "snake_case")]
 pub enum Counter {
@@ -366,6 +427,16 @@ pub enum Counter {
     ForgedBlocks,
     /// Own blocks that were empty because their parent was not executed.
     LagEmptyBlocks,
+    /// Time that runnable threads waited for a core. Only processes count it.
+    CpuWaitMs,
+    /// Time in which the state machine handled events. Only processes count it.
+    EventLoopMs,
+    /// Time in writes and syncs.
+    DiskMs,
+    /// Time of all cores of the node's machine, and two parts of it. Only processes count them.
+    HostMs,
+    HostBusyMs,
+    HostStealMs,
 }
 
 /// A node's counters at one time. In a record they are cumulative across restarts.
@@ -388,10 +459,14 @@ impl CounterSample {
         self.counters[counter as usize]
     }
 
+    pub fn add_count(&mut self, counter: Counter, count: u64) {
+        self.counters[counter as usize] += count;
+    }
+
     /// Adds `value` if the metric `name` is a [`Counter`].
     pub fn add_metric(&mut self, name: &str, value: u64) {
         if let Some(Ok(counter)) = name.strip_suffix("_total").map(str::parse::<Counter>) {
-            self.counters[counter as usize] += value;
+            self.add_count(counter, value);
         }
     }
 }

@@ -67,7 +67,8 @@ impl Output {
     /// Prints the summary, and returns the run's exit code.
     pub fn print_report(&self, report: &Report) -> ExitCode {
         println!(
-            "\n{report}\nReport: {}",
+            "\n{}\n{report}\nReport: {}",
+            report.format_time_tables(),
             self.directory.join("report.html").display()
         );
         if report.has_passed() {

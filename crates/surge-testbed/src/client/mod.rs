@@ -11,6 +11,7 @@
 //! - `chain`: which chain wins, and where each transaction lands on it.
 //! - `status`: which statuses are queried, and when the run has drained.
 //! - `probes`: what is asked for the checker alone.
+//! - `withdrawals`: which inclusions a rollback took back.
 //! - `outcome`: what counts as landed, refused or expired, and with what latency.
 
 mod backoff;
@@ -29,6 +30,7 @@ mod storage;
 mod submission;
 #[cfg(test)]
 mod tests;
+mod withdrawals;
 
 use std::{
     cmp::Reverse,
@@ -47,8 +49,8 @@ use crate::{
     metric_series::MetricValues,
     network::NetworkPlan,
     record::{
-        ChainBlock, CounterSample, FaultRecord, Mode, NodeEvent, RowRecord, RunRecord, RunTime,
-        StatusSample, Submission,
+        ChainBlock, CounterSample, EbEvent, FaultRecord, Mode, NodeEvent, RowRecord, RunRecord,
+        RunTime, StatusSample, Submission,
     },
     workload::{RowFeedback, Workload},
 };
@@ -221,6 +223,11 @@ impl Client {
         self.nodes[node].record.adoptions.push((hash, at_ms));
     }
 
+    /// Records that `node` finished a phase of an endorser block. Repetitions are ignored.
+    pub fn add_eb_event(&mut self, node: usize, at_ms: RunTime, event: EbEvent) {
+        self.nodes[node].record.add_eb_event(at_ms, event);
+    }
+
     /// Records the counters of the current process of `node`.
     pub fn add_sample(&mut self, node: usize, sample: CounterSample) {
         self.nodes[node].add_sample(sample);
@@ -244,6 +251,7 @@ impl Client {
         RunRecord {
             mode,
             start_time_s,
+            withdrawn_rows: Some(self.list_withdrawn_rows()),
             end_ms: now,
             final_query_ms: self.drain.final_query_ms.unwrap_or(now),
             driver_stalls: self.driver_stalls,

@@ -46,7 +46,8 @@ impl Client {
         self.nodes[node].is_observed() && self.nodes[node].is_available(now)
     }
 
-    pub(super) fn is_prepared(&self) -> bool {
+    /// Whether the load was signed in advance.
+    pub fn is_prepared(&self) -> bool {
         self.active_entry_nodes.is_some()
     }
 

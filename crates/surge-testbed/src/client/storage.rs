@@ -17,6 +17,8 @@ use crate::{
 const REDUCED_RESOLUTION_MS: RunTime = 1_000;
 /// A reduced record keeps about this many ordinary status samples, and as many suspicious ones.
 const REDUCED_SAMPLE_COUNT: usize = 100;
+/// A reduced record keeps the phases of one in this many EBs. Every host selects the same ones.
+const REDUCED_EB_STRIDE: u32 = 4;
 
 /// Everything that a [`Client`] has recorded.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -98,6 +100,8 @@ impl StoredHistory {
     pub fn reduce(&mut self) {
         for (_, node) in &mut self.nodes {
             node.samples = reduce_samples(&node.samples);
+            node.ebs
+                .retain(|eb| eb.id_prefix.is_multiple_of(REDUCED_EB_STRIDE));
         }
         self.rows
             .iter_mut()

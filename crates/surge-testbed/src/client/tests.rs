@@ -865,3 +865,29 @@ fn pipelined_rows_follow_an_admission_in_one_batch_and_are_rebuilt_after_a_refus
         assert_eq!(replacements.count(), expected_replacement_count);
     }
 }
+
+#[test]
+fn inclusion_is_withdrawn_only_if_its_own_node_reports_the_row_pending_again() {
+    let mut fixture = Fixture::new();
+    for row in 0..4 {
+        fixture.submit_row(row, Answer::Admitted);
+    }
+    let all_nodes = [0, 1, 2];
+    let parent = fixture.add_block(&all_nodes, 1, &[]);
+    // The node of the rows never has this block.
+    fixture.advance_time(1_000);
+    fixture.add_block(&[1], 2, &[0]);
+    fixture.advance_time(1_000);
+    fixture.add_block(&[0], 2, &[1, 2]);
+    fixture.advance_time(1_000);
+    for node in [0, 1] {
+        fixture.send_event(node, NodeEventKind::Rollback(parent));
+    }
+    fixture.add_block(&all_nodes, 2, &[1]);
+    fixture.advance_time(1_000);
+    fixture.add_block(&all_nodes, 3, &[0, 2, 3]);
+    let record = fixture.client.finish(Mode::Simulation, 0, fixture.now);
+    assert_eq!(record.withdrawn_rows, Some(vec![2]));
+    let report = Report::new(&fixture.plan, &record, Vec::new());
+    assert_eq!(report.load.withdrawn_inclusion_fraction, Some(0.25));
+}

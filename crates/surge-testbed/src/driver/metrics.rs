@@ -7,7 +7,7 @@ use prometheus_parse::{Sample, Scrape, Value};
 use super::NodeApi;
 use crate::{
     metric_series::MetricValues,
-    record::{CounterSample, RunTime},
+    record::{Counter, CounterSample, RunTime},
 };
 
 /// Metrics with these prefixes would enlarge the record, and add little to the counters.
@@ -72,7 +72,8 @@ pub(super) fn extract_counters(scrape: &Scrape, at_ms: RunTime) -> CounterSample
         ..CounterSample::default()
     };
     for metric in &scrape.samples {
-        let (Value::Counter(value) | Value::Gauge(value)) = metric.value else {
+        let (Value::Counter(value) | Value::Gauge(value) | Value::Untyped(value)) = metric.value
+        else {
             continue;
         };
         let count = value as u64;
@@ -86,7 +87,20 @@ pub(super) fn extract_counters(scrape: &Scrape, at_ms: RunTime) -> CounterSample
             ("surge_message_bytes_total", Some("received"), Some(kind)) => {
                 sample.received_bytes_by_kind.insert(kind.into(), count);
             }
-
+            ("surge_disk_seconds_sum", ..) => {
+                sample.add_count(Counter::DiskMs, (value * 1e3) as u64)
+            }
+            ("surge_event_seconds_sum", ..) => {
+                sample.add_count(Counter::EventLoopMs, (value * 1e3) as u64)
+            }
+            ("surge_host_cpu_ms_total", ..) => {
+                sample.add_count(Counter::HostMs, count);
+                match metric.labels.get("mode") {
+                    Some("busy") => sample.add_count(Counter::HostBusyMs, count),
+                    Some("steal") => sample.add_count(Counter::HostStealMs, count),
+                    _ => {}
+                }
+            }
             ("process_cpu_seconds_total", ..) => sample.cpu_ms = (value * 1_000.0) as u64,
             ("process_resident_memory_bytes", ..) => sample.peak_rss_bytes = count,
             (name, ..) => sample.add_metric(name.trim_start_matches("surge_"), count),

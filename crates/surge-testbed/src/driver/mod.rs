@@ -11,7 +11,7 @@ mod metrics;
 mod observer;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, HashSet, VecDeque},
     time::Duration,
 };
 
@@ -28,7 +28,7 @@ use tokio::{
 use crate::{
     client::{BlockContents, Client, StatusQuery, StoredRow, SubmitRequest},
     metric_series::MetricValues,
-    record::{Answer, CounterSample, NodeEvent, ReportedStatus, RunTime},
+    record::{Answer, CounterSample, EbEvent, NodeEvent, NodeEventKind, ReportedStatus, RunTime},
     workload::LoadItem,
 };
 pub use api::{NodeApi, UnknownOrder, UnknownOutcome};
@@ -60,6 +60,7 @@ enum Input {
     Statuses(RunTime, StatusQuery, Vec<ReportedStatus>),
     NodeEvent(usize, NodeEvent),
     Adoption(usize, BlockHash, RunTime),
+    EbEvents(usize, Vec<(RunTime, EbEvent)>),
     Sample(usize, CounterSample),
     Metrics(usize, MetricValues),
     BackfillBlockCount(usize, u64),
@@ -88,6 +89,8 @@ pub struct HttpDriver {
     generator: GeneratorState,
     ticks: Interval,
     block_fetch: Option<JoinHandle<Result<()>>>,
+    /// The blocks for which [`Self::fetch_new_block`] was called.
+    reported_blocks: HashSet<BlockHash>,
     _observers: JoinSet<Result<()>>,
     feeds: JoinSet<()>,
     /// The task in `feeds` of each market.
@@ -118,6 +121,7 @@ impl HttpDriver {
                 inputs: sender.clone(),
             };
             observers.spawn(observer.clone().watch_events());
+            observers.spawn(observer.clone().watch_ebs());
             observers.spawn(observer.watch_counters());
         }
         let mut ticks = tokio::time::interval(Duration::from_secs(1));
@@ -135,6 +139,7 @@ impl HttpDriver {
             generator: GeneratorState::CatchingUp,
             ticks,
             block_fetch: None,
+            reported_blocks: HashSet::new(),
             _observers: observers,
             feeds: JoinSet::new(),
             feed_tasks: BTreeMap::new(),
@@ -258,7 +263,17 @@ impl HttpDriver {
             Input::Statuses(at_ms, query, statuses) => {
                 self.client.handle_statuses(at_ms, query, &statuses)
             }
-            Input::NodeEvent(node, event) => self.client.handle_node_event(node, event),
+            Input::NodeEvent(node, event) => {
+                if let NodeEventKind::Block { point, .. } = event.kind {
+                    self.fetch_new_block(node, point.hash);
+                }
+                self.client.handle_node_event(node, event)
+            }
+            Input::EbEvents(node, events) => {
+                for (at_ms, event) in events {
+                    self.client.add_eb_event(node, at_ms, event);
+                }
+            }
             Input::Adoption(node, hash, at_ms) => self.client.add_adoption(node, hash, at_ms),
             Input::Sample(node, sample) => self.client.add_sample(node, sample),
             Input::BackfillBlockCount(node, count) => self.client.handle_backfill(node, now, count),
@@ -292,7 +307,19 @@ impl HttpDriver {
         }
     }
 
-    /// Fetches the id lists of the winning chain's new blocks, once each. The nodes take turns.
+    /// Fetches a block's id list from the first node that reports it, which serves it only until a
+    /// rollback. Merged records do not count withdrawn inclusions, so their hosts save the traffic.
+    fn fetch_new_block(&mut self, node: usize, hash: BlockHash) {
+        if !self.client.is_prepared() && self.reported_blocks.insert(hash) {
+            let (api, sender) = (self.apis[node].clone(), self.sender.clone());
+            tokio::spawn(async move {
+                let contents = api.get_block_contents(hash).await?;
+                anyhow::Ok(sender.send(Input::BlockContents(hash, contents)).await?)
+            });
+        }
+    }
+
+    /// Fetches the id lists that the winning chain still lacks. The nodes take turns.
     fn fetch_missing_blocks(&mut self) {
         let is_idle = self
             .block_fetch

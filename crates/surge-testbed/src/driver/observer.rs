@@ -1,23 +1,25 @@
-//! Watches one node across its restarts: its event stream, its liveness and its counters.
+//! Watches one node across its restarts: its event stream, its liveness, its counters and its EBs.
 
 use std::{pin::pin, time::Duration};
 
 use anyhow::Result;
 use futures_util::TryStreamExt;
-use surge_api::types::ChainEvent;
+use surge_api::types::{ActivityReport, ChainEvent};
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{Input, NodeApi, RunClock, metrics};
 use crate::{
     client::{METRICS_INTERVAL, SAMPLE_INTERVAL},
     network::LOAD_START_MS,
-    record::{NodeEvent, NodeEventKind, RunTime, convert_to_run_time},
+    record::{EbEvent, EbPhase, NodeEvent, NodeEventKind, RunTime, convert_to_run_time},
 };
 
 pub(super) const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Time between the samples of consecutive nodes. Parsing hundreds at once would delay the load.
 const SAMPLE_STAGGER_MS: RunTime = 15;
+/// A node lists its newest 64 EBs, so each stays listed for several of these periods.
+const EB_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(super) struct Observer {
@@ -105,6 +107,36 @@ impl Observer {
             .inputs
             .send(Input::NodeEvent(self.node, NodeEvent { at_ms, kind }))
             .await?)
+    }
+
+    /// Reads when the node finished each phase of its newest endorser blocks.
+    pub async fn watch_ebs(self) -> Result<()> {
+        let stagger_ms =
+            self.node as RunTime * SAMPLE_STAGGER_MS % convert_to_run_time(EB_POLL_INTERVAL);
+        sleep(Duration::from_millis(stagger_ms.into())).await;
+        loop {
+            sleep(EB_POLL_INTERVAL).await;
+            let Ok(activity) = self.api.get_json::<ActivityReport>("/v1/activity").await else {
+                continue;
+            };
+            let events = activity.endorser_blocks.iter().rev().flat_map(|eb| {
+                let phases = [
+                    (EbPhase::Announced, Some(eb.announced_at_ms)),
+                    (EbPhase::Validated, eb.validated_at_ms),
+                    (EbPhase::Voted, eb.voted_at_ms),
+                    (EbPhase::Certified, eb.certified_at_ms),
+                ];
+                phases.into_iter().filter_map(|(phase, unix_ms)| {
+                    let (id, slot) = (eb.announcement_id, Some(eb.slot));
+                    Some((
+                        self.clock.convert_unix_ms(unix_ms?),
+                        EbEvent { id, phase, slot },
+                    ))
+                })
+            });
+            let input = Input::EbEvents(self.node, events.collect());
+            self.inputs.send(input).await?;
+        }
     }
 
     /// Samples the counters at multiples of the sample interval from the start of the load.

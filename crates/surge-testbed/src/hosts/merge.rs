@@ -92,6 +92,7 @@ pub fn merge_records(
         chain: longest.history.chain.clone(),
         faults: apply_fault_times(deployment.plan.faults.clone(), fault_times, clock)?,
         status_samples: Vec::new(),
+        withdrawn_rows: None,
         duplicate_bundle_byte_fraction: None,
         host_cpu_fraction: parts
             .values()

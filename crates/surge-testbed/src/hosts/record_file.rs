@@ -8,7 +8,7 @@ use surge_crypto::Hash32;
 
 use crate::{client::StoredHistory, process::replace_file, record::RunTime};
 
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 
 /// What the clients on one host have sent and seen.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use serde::Serialize;
 use super::{
     Percentiles, backfill,
     recovery::{Recovery, list_recoveries},
+    stake_bound::{compute_stake_bound, list_forging_delays_ms},
     statistics::{compute_ratio, convert_to_load_time_s},
 };
 use crate::{
@@ -32,6 +33,8 @@ pub struct ChainFigures {
     /// Like `block_adoption_s`, for the blocks of honest pools. Its 95th percentile is Δ.
     pub delta_s: Percentiles,
     pub block_rate_times_delta: Option<f64>,
+    /// The adversary's tolerated share of stake, at the delays of those blocks.
+    pub stake_bound: Option<f64>,
     /// From an honest online node's adoption of such a block until it has executed it.
     pub execution_lag_s: Percentiles,
     /// Share of the honest pools' blocks that were empty because their parent was not executed.
@@ -79,6 +82,9 @@ pub struct BlockFigures {
     pub adoption_ms: Option<RunTime>,
     /// Whether that sample also counts for `delta_s`.
     pub is_honest: bool,
+    /// Until 95% of honest online stake would forge on it, or on a block that permits as early a
+    /// child: from its slot if it is honest, and otherwise from its first honest adoption.
+    pub forging_delay_ms: Option<RunTime>,
 }
 
 /// One fault and the recovery from it.
@@ -96,25 +102,19 @@ pub struct FaultFigures {
     pub backfill_s: Option<f64>,
 }
 
-struct Analysis<'a> {
-    plan: &'a NetworkPlan,
-    record: &'a RunRecord,
-    timeline: &'a Timeline,
+/// A run, with when each of its nodes was online.
+pub(super) struct Analysis<'a> {
+    pub plan: &'a NetworkPlan,
+    pub record: &'a RunRecord,
+    pub timeline: &'a Timeline,
+    pub honest_nodes: Vec<usize>,
     /// By node.
     recoveries: Vec<Vec<Recovery<'a>>>,
 }
 
 impl ChainFigures {
-    pub(super) fn new(plan: &NetworkPlan, record: &RunRecord, timeline: &Timeline) -> Self {
-        let recoveries = (0..record.nodes.len())
-            .map(|node| list_recoveries(plan, record, node))
-            .collect();
-        let analysis = Analysis {
-            plan,
-            record,
-            timeline,
-            recoveries,
-        };
+    pub(super) fn new(analysis: &Analysis) -> Self {
+        let Analysis { plan, record, .. } = *analysis;
         let load_times = LOAD_START_MS..=plan.load_end_ms();
         let loaded_blocks = record
             .chain
@@ -140,6 +140,7 @@ impl ChainFigures {
         let load_times_s = 0.0..convert_to_load_time_s(plan.load_end_ms());
         Self {
             bodies: BodyFigures::from_blocks(plan, &blocks, &load_times_s),
+            stake_bound: compute_stake_bound(analysis, &blocks, &load_times_s),
             block_count: record.chain.len(),
             block_adoption_s: loaded_blocks.clone().map(get_adoption_delay).collect(),
             delta_s,
@@ -229,19 +230,43 @@ impl BodyFigures {
     }
 }
 
-impl Analysis<'_> {
-    fn is_honest_block(&self, point: &BlockPoint) -> bool {
+impl<'a> Analysis<'a> {
+    pub fn new(plan: &'a NetworkPlan, record: &'a RunRecord, timeline: &'a Timeline) -> Self {
+        let nodes = 0..record.nodes.len();
+        Self {
+            plan,
+            record,
+            timeline,
+            honest_nodes: nodes
+                .clone()
+                .filter(|&node| is_honest(&record.faults, node))
+                .collect(),
+            recoveries: nodes
+                .map(|node| list_recoveries(plan, record, node))
+                .collect(),
+        }
+    }
+
+    /// Whether an outage delayed something that began at `start_ms`, and that `node` finished at `end_ms`.
+    pub fn was_offline(&self, node: usize, start_ms: RunTime, end_ms: RunTime) -> bool {
+        let mut recoveries = self.recoveries[node].iter();
+        recoveries.any(|recovery| recovery.has_delayed(start_ms, end_ms))
+    }
+
+    pub fn is_honest_block(&self, point: &BlockPoint) -> bool {
         let replayed = self.record.replayed_blocks.get(point.height as usize - 1);
         replayed.is_none_or(|replayed| self.plan.is_honest_pool(replayed.issuer))
     }
 
     fn describe_blocks(&self) -> Vec<BlockFigures> {
         let body_sizes = sum_body_bytes(self.record, |_, _| true);
+        let forging_delays_ms = list_forging_delays_ms(self);
         let describe_block = |ChainBlock { point, .. }: &ChainBlock| BlockFigures {
             forged_s: convert_to_load_time_s(self.plan.get_slot_start_ms(point.slot)),
             body_bytes: body_sizes[point.height as usize - 1],
             adoption_ms: self.compute_adoption_delay_ms(point),
             is_honest: self.is_honest_block(point),
+            forging_delay_ms: forging_delays_ms[point.height as usize - 1],
         };
         self.record.chain.iter().map(describe_block).collect()
     }
@@ -295,54 +320,61 @@ impl Analysis<'_> {
         backfill::compute_spare_link_fraction(backfills, self.plan.scenario.network.link_mbit_s)
     }
 
-    /// Returns each honest online node with the time of its adoption, or `RunTime::MAX`.
-    fn iter_adoptions(&self, point: BlockPoint) -> impl Iterator<Item = (RunTime, usize)> {
-        let forged_ms = self.plan.get_slot_start_ms(point.slot);
-        let get_adoption = move |node: usize| {
-            let adopted_ms = self
-                .timeline
-                .get_adoption_time(node, point.height)
-                .unwrap_or(RunTime::MAX);
-            let was_offline = self.recoveries[node]
-                .iter()
-                .any(|recovery| recovery.has_delayed(forged_ms, adopted_ms));
+    /// Returns each honest online node with the time at which it had a block that was forged at
+    /// `forged_ms`, or with `RunTime::MAX`.
+    pub fn iter_online_times(
+        &self,
+        forged_ms: RunTime,
+        get_time_ms: impl Fn(usize) -> Option<RunTime>,
+    ) -> impl Iterator<Item = (RunTime, usize)> {
+        self.honest_nodes.iter().filter_map(move |&node| {
+            let time_ms = get_time_ms(node).unwrap_or(RunTime::MAX);
             let is_unknown =
-                adopted_ms == RunTime::MAX && self.record.nodes[node].truncated_at_ms.is_some();
-            (is_honest(&self.record.faults, node) && !was_offline && !is_unknown)
-                .then_some((adopted_ms, node))
-        };
-        (0..self.plan.nodes.len()).filter_map(get_adoption)
+                time_ms == RunTime::MAX && self.record.nodes[node].truncated_at_ms.is_some();
+            (!self.was_offline(node, forged_ms, time_ms) && !is_unknown).then_some((time_ms, node))
+        })
+    }
+
+    /// Returns when the nodes with 95% of the stake of `times` had finished.
+    pub fn find_adoption_time(
+        &self,
+        times: impl Iterator<Item = (RunTime, usize)>,
+    ) -> Option<RunTime> {
+        let adoptions = times
+            .map(|(time_ms, node)| (time_ms, self.plan.nodes[node].stake))
+            .sorted()
+            .collect_vec();
+        let mut missing_stake =
+            adoptions.iter().map(|(_, stake)| stake).sum::<u64>() * ADOPTION_PERCENT / 100;
+        for (adopted_ms, stake) in adoptions {
+            missing_stake = missing_stake.saturating_sub(stake);
+            if missing_stake == 0 {
+                return (adopted_ms != RunTime::MAX).then_some(adopted_ms);
+            }
+        }
+        None
+    }
+
+    fn iter_adoptions(&self, point: BlockPoint) -> impl Iterator<Item = (RunTime, usize)> {
+        self.iter_online_times(self.plan.get_slot_start_ms(point.slot), move |node| {
+            self.timeline.get_adoption_time(node, point.height)
+        })
     }
 
     fn iter_execution_lags_ms(&self, point: BlockPoint) -> impl Iterator<Item = Option<RunTime>> {
         self.iter_adoptions(point)
             .filter_map(move |(adopted_ms, node)| {
                 let executed_ms = self.timeline.get_execution_time(node, point.height);
-                let mut recoveries = self.recoveries[node].iter();
-                let was_offline = recoveries.any(|recovery| {
-                    recovery.has_delayed(adopted_ms, executed_ms.unwrap_or(RunTime::MAX))
-                });
+                let was_offline =
+                    self.was_offline(node, adopted_ms, executed_ms.unwrap_or(RunTime::MAX));
                 (!was_offline).then(|| Some(executed_ms? - adopted_ms))
             })
     }
 
     /// Returns the time from the start of the block's slot until enough stake had adopted it.
     fn compute_adoption_delay_ms(&self, point: &BlockPoint) -> Option<RunTime> {
-        let forged_ms = self.plan.get_slot_start_ms(point.slot);
-        let adoptions: Vec<_> = self
-            .iter_adoptions(*point)
-            .map(|(adopted_ms, node)| (adopted_ms, self.plan.nodes[node].stake))
-            .sorted()
-            .collect();
-        let mut missing_stake =
-            adoptions.iter().map(|(_, stake)| stake).sum::<u64>() * ADOPTION_PERCENT / 100;
-        for (adopted_ms, stake) in adoptions {
-            missing_stake = missing_stake.saturating_sub(stake);
-            if missing_stake == 0 {
-                return (adopted_ms != RunTime::MAX).then(|| adopted_ms.saturating_sub(forged_ms));
-            }
-        }
-        None
+        let adopted_ms = self.find_adoption_time(self.iter_adoptions(*point))?;
+        Some(adopted_ms.saturating_sub(self.plan.get_slot_start_ms(point.slot)))
     }
 }
 

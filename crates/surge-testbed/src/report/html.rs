@@ -98,6 +98,16 @@ pub(super) fn render_page(report: &Report) -> Result<String> {
                 table {
                     @for (label, text) in report.list_lines() { tr { th { (label) } td { (text) } } }
                 }
+                @for section in report.list_time_sections() {
+                    h2 { (section.title) }
+                    p { (section.sentences.join(" ")) }
+                    @for table in section.tables {
+                        div.scroll { table {
+                            thead { tr { @for cell in &table.0[0] { th { (cell) } } } }
+                            @for row in &table.0[1..] { tr { @for cell in row { td { (cell) } } } }
+                        } }
+                    }
+                }
                 h2 { "Latency by kind" }
                 table {
                     @for (kind, latency) in &load.latency_by_kind_s {

@@ -72,6 +72,8 @@ pub struct LoadFigures {
     pub answer_latency_s: Percentiles,
     pub within_60_s_fraction: Option<f64>,
     pub ranking_block_fraction: Option<f64>,
+    /// Share of the landed rows that their node reported as included, and then as pending again.
+    pub withdrawn_inclusion_fraction: Option<f64>,
     pub load_intervals: Vec<LoadInterval>,
 }
 
@@ -206,6 +208,13 @@ impl LoadFigures {
                 landed.iter().filter(|row| row.is_in_body).count() as f64,
                 landed.len() as f64,
             ),
+            withdrawn_inclusion_fraction: record.withdrawn_rows.as_ref().and_then(|indexes| {
+                let rows = indexes.iter().map(|&index| &record.rows[index as usize]);
+                compute_ratio(
+                    rows.filter_map(RowRecord::find_landing).count() as f64,
+                    landed.len() as f64,
+                )
+            }),
             peak_minute_landed_tx_per_s: compute_peak_minute_rate(&load_intervals),
             load_intervals,
         }

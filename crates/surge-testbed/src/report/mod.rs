@@ -1,5 +1,5 @@
-//! Turns a [`RunRecord`] into `report.json`, `transactions.csv`, `report.html` and a terminal
-//! summary. `docs/testbed.md` defines each figure.
+//! Turns a [`RunRecord`] into `report.json`, `transactions.csv`, `report.html`, `summary.md`
+//! and a terminal summary. `docs/testbed.md` defines each figure.
 
 mod backfill;
 mod chain;
@@ -8,14 +8,20 @@ mod html;
 mod load;
 mod metrics;
 mod periods;
+mod phases;
 mod plot;
 mod recovery;
 mod resources;
 mod stages;
+mod stake_bound;
 mod statistics;
 mod summary;
+mod time_tables;
+mod timing;
 mod trades;
 mod transactions;
+mod usage;
+mod window;
 
 use std::{collections::BTreeMap, fs, path::Path};
 
@@ -24,6 +30,7 @@ use itertools::Itertools;
 use serde::Serialize;
 use surge_consensus::ChainRule;
 
+use self::{chain::Analysis, statistics::convert_to_load_time_s, window::Window};
 use crate::{
     client::Timeline,
     network::NetworkPlan,
@@ -33,10 +40,13 @@ pub use chain::{BlockFigures, BodyFigures, ChainFigures, FaultFigures};
 pub use expectations::Expectations;
 pub use load::{LoadFigures, LoadInterval};
 pub use periods::{Period, PeriodFigures};
+pub use phases::{FinishTimes, GroupShare, Phase};
 pub use resources::{LinkInterval, ResourceFigures};
 pub use stages::Stage;
 pub use statistics::Percentiles;
+pub use timing::{LatencyLimit, TimeFigures};
 pub use trades::TradeFigures;
+pub use usage::{Spread, Usage};
 
 /// Values by message kind or row kind.
 pub type ByKind<T> = BTreeMap<String, T>;
@@ -58,7 +68,9 @@ pub struct Report {
     pub missed_expectations: Vec<String>,
     /// Nodes whose host left no complete record. The checks cover them until their record ends.
     pub truncated_nodes: Vec<usize>,
-    pub stages: Vec<Stage>,
+    /// Of the time in which the load ran.
+    #[serde(flatten)]
+    pub time: TimeFigures,
     pub periods: Vec<PeriodFigures>,
     #[serde(flatten)]
     pub trades: TradeFigures,
@@ -77,7 +89,13 @@ impl Report {
         let load = LoadFigures::new(plan, record, &timeline);
         let (gaps, violations): (Vec<_>, _) =
             violations.into_iter().partition(Violation::is_inconclusive);
-        let chain = ChainFigures::new(plan, record, &timeline);
+        let analysis = Analysis::new(plan, record, &timeline);
+        let chain = ChainFigures::new(&analysis);
+        let load_window = Window {
+            record,
+            times_s: 0.0..convert_to_load_time_s(plan.load_end_ms()),
+            honest_nodes_only: false,
+        };
         let mut report = Self {
             mode: record.mode,
             chain_rule: plan.scenario.chain.rule,
@@ -93,16 +111,16 @@ impl Report {
                 .iter()
                 .positions(|node| node.truncated_at_ms.is_some())
                 .collect(),
-            stages: stages::compute_stages(plan, record, &timeline),
+            time: TimeFigures::new(&analysis, &load_window),
             periods: plan
                 .scenario
                 .periods
                 .iter()
-                .map(|period| PeriodFigures::new(period, plan, record, &timeline, &chain))
+                .map(|period| PeriodFigures::new(period, &analysis, &chain))
                 .collect(),
             trades: TradeFigures::new(record, &timeline, |_| true),
             chain,
-            resources: ResourceFigures::new(plan, record, load.landed_bytes),
+            resources: ResourceFigures::new(&load_window, load.landed_bytes),
             load,
         };
         report.missed_expectations = plan
@@ -110,6 +128,14 @@ impl Report {
             .expect
             .list_misses(&report, plan, record, &timeline);
         report
+    }
+
+    fn compute_min_stake_bound(&self) -> Option<f64> {
+        let period_bounds = self
+            .periods
+            .iter()
+            .filter_map(|figures| figures.stake_bound);
+        Some(period_bounds.fold(self.chain.stake_bound?, f64::min))
     }
 
     /// Whether every promise held and every threshold was met.
@@ -148,6 +174,10 @@ pub fn write_report(
         fs::write(
             output_directory.join("latency.svg"),
             html::render_latency_svg(&report)?,
+        )?;
+        fs::write(
+            output_directory.join("summary.md"),
+            report.format_markdown(),
         )?;
         metrics::write_metrics(record, &output_directory.join("metrics.csv"))?;
         transactions::write_transactions(record, &output_directory.join("transactions.csv"))

@@ -1,17 +1,12 @@
 //! `[[periods]]`: parts of a run that the report also describes separately.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BodyFigures, ChainFigures, Percentiles, TradeFigures, statistics::convert_to_load_time_s,
+    BodyFigures, ChainFigures, Percentiles, TimeFigures, TradeFigures, chain::Analysis,
+    stake_bound::compute_stake_bound, window::Window,
 };
-use crate::{
-    client::Timeline,
-    network::NetworkPlan,
-    record::{RowRecord, RunRecord},
-};
+use crate::record::RowRecord;
 
 /// A `[[periods]]` table of a scenario. Times count from the start of the load.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -36,25 +31,30 @@ pub struct PeriodFigures {
     pub confirmation_latency_s: Percentiles,
     pub delta_s: Percentiles,
     pub block_rate_times_delta: Option<f64>,
+    pub stake_bound: Option<f64>,
     #[serde(flatten)]
     pub bodies: BodyFigures,
+    #[serde(flatten)]
+    pub time: TimeFigures,
     #[serde(flatten)]
     pub trades: TradeFigures,
 }
 
 impl PeriodFigures {
-    pub(super) fn new(
-        period: &Period,
-        plan: &NetworkPlan,
-        record: &RunRecord,
-        timeline: &Timeline,
-        chain: &ChainFigures,
-    ) -> Self {
-        let times_s: Range<f64> = period.start_s..period.end_s;
-        let is_selected = |row: &RowRecord| {
-            times_s.contains(&convert_to_load_time_s(row.scheduled_ms))
-                && (!period.honest_nodes_only || record.has_honest_entry_nodes(row))
+    pub(super) fn new(period: &Period, analysis: &Analysis, chain: &ChainFigures) -> Self {
+        let Analysis {
+            plan,
+            record,
+            timeline,
+            ..
+        } = *analysis;
+        let times_s = period.start_s..period.end_s;
+        let window = Window {
+            record,
+            times_s: times_s.clone(),
+            honest_nodes_only: period.honest_nodes_only,
         };
+        let is_selected = |row: &RowRecord| window.contains_row(row);
         let rows = record.iter_counted_rows().filter(|row| is_selected(row));
         let latencies = Vec::from_iter(rows.clone().map(|row| timeline.get_latency_ms(row)));
         let delta_s: Percentiles = (chain.blocks.iter())
@@ -71,7 +71,9 @@ impl PeriodFigures {
                 .collect(),
             delta_s,
             block_rate_times_delta: super::chain::multiply_by_block_rate(plan, delta_s),
+            stake_bound: compute_stake_bound(analysis, &chain.blocks, &times_s),
             bodies: BodyFigures::from_blocks(plan, &chain.blocks, &times_s),
+            time: TimeFigures::new(analysis, &window),
             trades: TradeFigures::new(record, timeline, is_selected),
         }
     }

@@ -6,11 +6,9 @@ use serde::Serialize;
 use super::{
     ByKind,
     statistics::{compute_ratio, convert_to_load_time_s},
+    window::Window,
 };
-use crate::{
-    network::{LOAD_START_MS, NetworkPlan},
-    record::{CounterSample, Mode, NodeRecord, RunRecord, RunTime},
-};
+use crate::record::{CounterSample, Mode, NodeRecord};
 
 /// Use of the host's CPU from which it, and not the network, limits a run.
 const CPU_LIMIT_FRACTION: f64 = 0.9;
@@ -45,7 +43,8 @@ pub struct LinkInterval {
 }
 
 impl ResourceFigures {
-    pub(super) fn new(plan: &NetworkPlan, record: &RunRecord, landed_bytes: u64) -> Self {
+    pub(super) fn new(load_window: &Window, landed_bytes: u64) -> Self {
+        let record = load_window.record;
         let get_received_bytes =
             |node: &&NodeRecord| node.samples.last().map(|sample| sample.received_ip_bytes);
         let median_node = record
@@ -54,11 +53,9 @@ impl ResourceFigures {
             .sorted_by_key(get_received_bytes)
             .nth(record.nodes.len() / 2);
         let median_samples = median_node.map_or(&[][..], |node| &node.samples);
-        let compute_max_rate = |get_counter| {
-            let rates = record
-                .nodes
-                .iter()
-                .filter_map(|node| compute_rate_per_ms(node, plan.load_end_ms(), get_counter));
+        let compute_max_rate = |get_value: fn(&CounterSample) -> u64| {
+            let spans = (0..record.nodes.len()).filter_map(|node| load_window.find_span(node));
+            let rates = spans.filter_map(|span| span.compute_rate_per_ms(get_value));
             rates.max_by(f64::total_cmp)
         };
         let peak_rss_bytes = record
@@ -94,26 +91,6 @@ impl ResourceFigures {
                 .collect(),
         }
     }
-}
-
-/// Returns a counter's mean rate between the samples nearest to the start and end of the load.
-fn compute_rate_per_ms(
-    node: &NodeRecord,
-    load_end_ms: RunTime,
-    get_counter: fn(&CounterSample) -> u64,
-) -> Option<f64> {
-    let start_index = node
-        .samples
-        .iter()
-        .position_min_by_key(|sample| sample.at_ms.abs_diff(LOAD_START_MS))?;
-    let start = &node.samples[start_index];
-    let end = node.samples[start_index + 1..]
-        .iter()
-        .min_by_key(|sample| sample.at_ms.abs_diff(load_end_ms))?;
-    compute_ratio(
-        get_counter(end).saturating_sub(get_counter(start)) as f64,
-        end.at_ms.saturating_sub(start.at_ms).into(),
-    )
 }
 
 fn split_received_bytes(sample: &CounterSample) -> ByKind<u64> {

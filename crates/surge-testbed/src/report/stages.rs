@@ -3,7 +3,7 @@
 use serde::Serialize;
 use surge_consensus::ChainRule;
 
-use super::statistics::compute_ratio;
+use super::window::Window;
 use crate::{
     client::Timeline,
     network::NetworkPlan,
@@ -25,13 +25,15 @@ pub struct Stage {
 /// Returns no stage if no replayed endorser block has a row.
 pub(super) fn compute_stages(
     plan: &NetworkPlan,
-    record: &RunRecord,
     timeline: &Timeline,
+    window: &Window,
 ) -> Vec<Stage> {
+    let record = window.record;
     let (mut sums, mut row_count) = ([0.0; 5], 0);
     for ages in record
         .rows
         .iter()
+        .filter(|row| window.contains_row(row))
         .filter_map(|row| compute_ages_ms(plan, record, timeline, row))
     {
         row_count += 1;
@@ -43,13 +45,7 @@ pub(super) fn compute_stages(
     let [admitted, sealed, announced, committed, executed] =
         sums.map(|sum| sum / f64::from(row_count));
     // The chain does not show when a bundle or a certificate reached the nodes, but they count it.
-    let compute_mean = |sum, count| {
-        compute_ratio(
-            record.sum_honest_counter(sum) as f64,
-            record.sum_honest_counter(count) as f64,
-        )
-        .unwrap_or(0.0)
-    };
+    let compute_mean = |sum, count| window.compute_counter_ratio(sum, count).unwrap_or(0.0);
     let diffusion_ms =
         compute_mean(Counter::FreshBundleAgeMs, Counter::FreshBundles) - get_half_slot_ms(plan);
     let diffused = (sealed + diffusion_ms.max(0.0)).min(announced);

@@ -36,6 +36,14 @@ impl FromIterator<Option<RunTime>> for Percentiles {
     }
 }
 
+/// Returns the nearest-rank percentile of `sorted_values`.
+pub(super) fn select_percentile<T: Copy>(sorted_values: &[T], percent: usize) -> Option<T> {
+    let index = (sorted_values.len() * percent)
+        .div_ceil(100)
+        .checked_sub(1)?;
+    Some(sorted_values[index])
+}
+
 pub(super) fn convert_to_seconds(duration_ms: RunTime) -> f64 {
     f64::from(duration_ms) / 1_000.0
 }

@@ -59,6 +59,17 @@ impl Report {
             .collect()
     }
 
+    /// Returns the terminal summary, and where the time went in the whole load and in each period.
+    pub(super) fn format_markdown(&self) -> String {
+        let sections = self.list_time_sections().iter().join("\n");
+        format!("# Summary\n\n```text\n{self}\n```\n\n{sections}")
+    }
+
+    /// Returns where the time went in the whole load, as Markdown.
+    pub fn format_time_tables(&self) -> String {
+        self.list_time_sections().iter().take(1).join("")
+    }
+
     pub(super) fn list_lines(&self) -> Vec<Line> {
         [
             self.list_load_lines(),
@@ -161,14 +172,17 @@ impl Report {
         let [p50, p99] = [load.answer_latency_s.p50, load.answer_latency_s.p99]
             .map(|seconds| format_number(seconds.map(|seconds| seconds * 1_000.0), 0, " ms"));
         lines.push(("Answer time", format!("p50 {p50}, p99 {p99}")));
-        if !self.stages.is_empty() {
-            let mut stages = self.stages.iter().map(|stage| {
-                format!(
-                    "{} {:.2} s ({:.2})",
-                    stage.name, stage.mean_s, stage.floor_s
-                )
-            });
-            lines.push(("Stages (floor)", stages.join(", ")));
+        if load.withdrawn_inclusion_fraction > Some(0.0) {
+            let share = format_number(
+                load.withdrawn_inclusion_fraction
+                    .map(|fraction| fraction * 100.0),
+                2,
+                "%",
+            );
+            lines.push((
+                "Withdrawn",
+                format!("{share} of the landed rows were included, and then pending again"),
+            ));
         }
         lines
     }
@@ -227,9 +241,10 @@ impl Report {
             figures.missed_count
         );
         let delta = format!(
-            "{}; block rate × Δ is {}",
+            "{}; block rate × Δ is {}; stake bound {}",
             format_percentile(figures.delta_s.p95),
-            format_number(figures.block_rate_times_delta, 3, "")
+            format_number(figures.block_rate_times_delta, 3, ""),
+            format_percent(figures.stake_bound)
         );
         let mut lines = vec![
             ("PERIOD", title),
@@ -256,10 +271,11 @@ impl Report {
             format_percent(chain.honest_turnout_fraction)
         );
         let delta = format!(
-            "{}, max {}; block rate × Δ is {}; {} leader slots lost",
+            "{}, max {}; block rate × Δ is {}; stake bound {}; {} leader slots lost",
             format_percentile(chain.delta_s.p95),
             format_percentile(chain.delta_s.max),
             format_number(chain.block_rate_times_delta, 3, ""),
+            format_percent(chain.stake_bound),
             chain.lost_leader_slot_count
         );
         let execution = format!(

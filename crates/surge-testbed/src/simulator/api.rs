@@ -208,6 +208,10 @@ impl<'a> Api<'a> {
                 self.client
                     .add_adoption(node, hash, self.world.get_run_time(time))
             }
+            Observation::EbProgressed(event) => {
+                self.client
+                    .add_eb_event(node, self.world.get_run_time(time), event)
+            }
             Observation::BackfillChanged(block_count) => {
                 self.client
                     .handle_backfill(node, self.world.get_run_time(time), block_count)

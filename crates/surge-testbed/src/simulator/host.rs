@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     client::is_honest,
-    record::{Answer, CounterSample},
+    record::{Answer, Counter, CounterSample, EbEvent},
     scenario::FaultKind,
 };
 
@@ -33,6 +33,7 @@ pub enum Observation {
     ChainChanged(Arc<ChainView>),
     ReadinessChanged(surge_protocol::Readiness),
     BlockAdopted(BlockHash),
+    EbProgressed(EbEvent),
     BackfillChanged(u64),
     Answered(SubmissionId, Answer),
 }
@@ -160,6 +161,7 @@ impl<'a> Host<'a> {
             cpu_ms: process.cpu.get_used_time().as_millis() as u64,
             ..CounterSample::default()
         };
+        sample.add_count(Counter::DiskMs, process.sync_time.as_millis() as u64);
         for metric in process.machine.collect_metrics() {
             sample.add_metric(metric.name, metric.value);
         }

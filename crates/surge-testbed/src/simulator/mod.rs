@@ -41,6 +41,8 @@ use crate::{
     record::{Mode, RunRecord, Violation},
 };
 
+/// The default of [`Settings::max_clock_offset`].
+pub(crate) const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(10);
 /// Period of the clients' timers and of progress reports.
 const CLIENT_TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// By default, each thread runs at least this many hosts.
@@ -67,7 +69,7 @@ impl Default for Settings {
             start_time_s: 1_800_000_000,
             thread_count: None,
             shares_job_results: true,
-            max_clock_offset: Duration::from_millis(10),
+            max_clock_offset: MAX_CLOCK_OFFSET,
         }
     }
 }

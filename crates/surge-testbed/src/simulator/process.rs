@@ -21,7 +21,10 @@ use super::{
     host::{Host, Observation},
     transport::get_address,
 };
-use crate::{faulty, record::Answer};
+use crate::{
+    faulty,
+    record::{Answer, EbEvent, EbPhase},
+};
 
 /// Something that happens inside a process at a known time, or after some CPU time.
 pub enum Task {
@@ -50,6 +53,8 @@ pub struct Process {
     pub machine: Box<dyn StateMachine>,
     pub tasks: EventQueue<Task>,
     pub cpu: Cpu<Task>,
+    /// The sum of the durations of its syncs.
+    pub sync_time: Duration,
     threads: Threads,
     disk_writer: DiskWriter,
     /// Joins the next write.
@@ -81,6 +86,7 @@ impl Process {
                     .into(),
             },
             cpu,
+            sync_time: Duration::ZERO,
             disk_writer: DiskWriter::default(),
             signing_record: None,
             signature_sync: now..now,
@@ -280,6 +286,7 @@ impl Host<'_> {
             }
             Task::StartSyncs(sync_count) => {
                 let duration = self.world.get_sync_duration(self.now, self.index) * sync_count;
+                process.sync_time += duration;
                 process.tasks.push(self.now + duration, Task::FinishSyncs);
             }
             Task::LogSignature(ticket, records) => {
@@ -409,6 +416,7 @@ impl Host<'_> {
         if sync.start <= self.now {
             let start_time = self.now.max(sync.end);
             *sync = start_time..start_time + self.world.get_sync_duration(self.now, self.index);
+            process.sync_time += sync.end.duration_since(start_time);
         }
         process
             .tasks
@@ -418,6 +426,10 @@ impl Host<'_> {
     fn handle_notification(&mut self, notification: Notification) {
         if let Some(audit) = &mut self.audit {
             audit.handle_notification(&notification);
+        }
+        if let Some(event) = convert_to_eb_event(&notification) {
+            self.observations
+                .push((self.now, Observation::EbProgressed(event)));
         }
         match notification {
             Notification::ChainChanged(view) => {
@@ -487,4 +499,15 @@ impl Host<'_> {
         self.observations
             .push((self.now, Observation::Answered(id, answer)));
     }
+}
+
+fn convert_to_eb_event(notification: &Notification) -> Option<EbEvent> {
+    let (id, phase, slot) = match *notification {
+        Notification::EbAnnounced { id, slot, .. } => (id, EbPhase::Announced, Some(slot)),
+        Notification::EbValidated { id, .. } => (id, EbPhase::Validated, None),
+        Notification::EbVoted { id } => (id, EbPhase::Voted, None),
+        Notification::EbCertified { id, .. } => (id, EbPhase::Certified, None),
+        _ => return None,
+    };
+    Some(EbEvent { id, phase, slot })
 }

@@ -1,6 +1,9 @@
 //! The figures and thresholds of a report, on runs whose outcome is known.
 
-use surge_testbed::scenario::Scenario;
+use surge_testbed::{
+    report::{Phase, TimeFigures, Usage},
+    scenario::Scenario,
+};
 
 use crate::run::{Run, describe_fault, describe_surge};
 
@@ -70,4 +73,71 @@ fn threshold_with_an_invalid_period_names_the_cause() {
         let error = Scenario::parse(&text, |_| {}).unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");
     }
+}
+
+fn find_phase<'a>(time: &'a TimeFigures, name: &str) -> &'a Phase {
+    time.phases.iter().find(|phase| phase.name == name).unwrap()
+}
+
+#[test]
+fn each_period_has_its_own_phases_stages_and_last_nodes() {
+    let periods = [("before", 5, 45), ("slow", 45, 85)].map(|(name, start_s, end_s)| {
+        format!("[[periods]]\nname = '{name}'\nstart_s = {start_s}\nend_s = {end_s}\n")
+    });
+    let run = Run::new(&format!(
+        "{}{}{}sync_ms = 400",
+        describe_surge(10, 85),
+        periods.concat(),
+        describe_fault("slow_disk", 0..1, 45..85),
+    ));
+    let [before, slow] = [0, 1].map(|index| &run.report.periods[index]);
+    for figures in [before, slow] {
+        let time = &figures.time;
+        assert_eq!(time.phases.len(), 6);
+        for Phase { median, p95, .. } in &time.phases {
+            assert!(
+                [
+                    0.0,
+                    median.half_s,
+                    median.ninety_percent_s,
+                    median.all_s,
+                    p95.all_s
+                ]
+                .is_sorted()
+            );
+        }
+        let eb_phases = time.phases[..4].iter();
+        assert!(eb_phases.map(|phase| phase.median.half_s).is_sorted());
+        assert_eq!(time.limit.propagation_s, 0.75);
+        assert!(time.limit.flood_s < figures.latency_s.p50);
+        let total_s: f64 = time.stages.iter().map(|stage| stage.mean_s).sum();
+        assert!(time.limit.flood_s < Some(total_s) && Some(total_s) < figures.latency_s.max);
+        // 24 kB/s on a link of 1,250 kB/s, and the protocol's own messages.
+        assert!((0.015..0.05).contains(&time.node_usage[&Usage::ReceiveFraction].median));
+        assert!(time.certified_eb_fraction > Some(0.3));
+    }
+    let announcement = find_phase(&before.time, "announcement_received");
+    assert_eq!(announcement.last_cause.as_deref(), Some("region 2"));
+    let [before_disk, slow_disk] =
+        [before, slow].map(|figures| figures.time.node_usage[&Usage::DiskFraction]);
+    assert!(slow_disk.max > 10.0 * before_disk.max && slow_disk.median < 2.0 * before_disk.median);
+    // Only the rows of the slow node wait for its disk.
+    assert!(slow.time.stages[0].mean_s > 2.0 * before.time.stages[0].mean_s);
+}
+
+#[test]
+fn stake_bound_falls_in_the_period_with_late_blocks() {
+    let run = Run::new(&format!(
+        "{}{OUTAGE_PERIOD}[expect]\nmin_stake_bound = 0.485\n{}sync_ms = 900",
+        describe_surge(5, 200),
+        describe_fault("slow_disk", 0..5, 25..70),
+    ));
+    let report = &run.report;
+    // Each block waits for one sync, so Δ is above 0.9 s at an interval of 5 s.
+    let bound = report.periods[0].stake_bound.unwrap();
+    assert!((0.44..0.478).contains(&bound), "{bound}");
+    assert!(report.chain.stake_bound >= Some(bound));
+    let fast_run = Run::new(&describe_surge(5, 60));
+    assert!(fast_run.report.chain.stake_bound > Some(0.485));
+    assert!(report.missed_expectations[0].contains("min_stake_bound"));
 }

@@ -116,6 +116,7 @@ fn create_record() -> RunRecord {
         replayed_blocks: Vec::new(),
         status_samples: Vec::new(),
         host_cpu_fraction: None,
+        withdrawn_rows: None,
         duplicate_bundle_byte_fraction: None,
     }
 }

@@ -96,6 +96,8 @@ define_expectations! { |report|
     min_unspent_output_growth, "the growth of the UTxO set": report.load.unspent_output_growth as f64,
     max_block_adoption_p95_s, "the p95 time to adopt a block": report.chain.block_adoption_s.p95,
     max_block_rate_times_delta, "the block rate times Δ": report.chain.block_rate_times_delta,
+    min_stake_bound, "the lowest stake bound of the run and its periods": report.compute_min_stake_bound(),
+    max_withdrawn_inclusion_fraction, "the share of withdrawn inclusions": report.load.withdrawn_inclusion_fraction,
     max_delta_max_s, "the longest Δ": report.chain.delta_s.max,
     max_execution_lag_p99_s, "the p99 execution lag": report.chain.execution_lag_s.p99,
     max_lag_empty_block_fraction, "the share of blocks that execution lag left empty": report.chain.lag_empty_block_fraction,
@@ -158,7 +160,7 @@ impl Expectations {
             .filter_map(|threshold| threshold.describe_miss(landed_count, row_count))
             .collect_vec();
         for (name, &limit) in &self.max_stage_mean_s {
-            let stage = report.stages.iter().find(|stage| stage.name == name);
+            let stage = report.time.stages.iter().find(|stage| stage.name == name);
             let threshold = Threshold {
                 key: "max_stage_mean_s",
                 subject: "the mean duration",

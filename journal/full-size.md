@@ -1,0 +1,83 @@
+# Where the time goes at full size
+
+The question: does the main job hold on 600 real processes, and where does its time go? This is the starting table, at `7a509e5`.
+
+Both runs had 600 processes with emulated links: six on each of 100 virtual machines with 8 cores, and `surge hosts bench` on one more. The median machine was 43% busy. Other tenants took 11% of the median machine's time, and up to 62%. That release's report lacked the phases, so the build logged them and scripts reduced the logs. Every report [has these tables](../docs/testbed.md#where-the-time-went) now.
+
+## Thirty minutes of the default surge
+
+The scenario is `scenarios/full-size/full-size.toml`. **The job failed: 3.4% of 3.48 million rows missed the minute, and three nodes converged too late.** The checker found no other violation.
+
+| Period | p50 | p99 | Missed | Price to liquidation, p99 | Δ | Recovery |
+|---|---:|---:|---:|---:|---:|---|
+| Ten minutes without faults | 6.4 s | 16.1 s | 0 | 22.4 s | 0.42 s | |
+| A tenth killed for 10 s | 6.6 s | 16.4 s | 1 | 20.9 s | 0.42 s | 34 s |
+| A tenth paused for 30 s | 6.2 s | 13.6 s | 0 | 21.1 s | 0.41 s | 26 s |
+| A fifth cut off for 120 s | 7.1 s | 17.0 s | 27 | 17.9 s | 0.37 s | 83 s; 117 of 120 nodes within 55 s |
+| A fifth Byzantine for 180 s, at honest nodes | 15.9 s | Miss | 19% | 15% missed | 0.55 s | |
+| The next 90 s, without any fault | 15.5 s | Miss | 4.6% | 3% missed | 0.62 s | None |
+
+A minute after the partition, the three late nodes were at one height, 20 blocks behind. Two shared a machine that was 64% idle, and the third's machine lost 46% of its time to other tenants. The run did not show the cause.
+
+Without faults, confirmation took 103 s at p99. After the surge, backfilling nodes grew from under 500 MiB to 1,909 MiB. Half of the orders of the last 90 s missed, with the symptom of a [bug in the load's batcher](testbed-clients.md#a-batcher-that-never-settled-again).
+
+### The limit
+
+About **1.5 s**, against 6.4 s for the typical transaction and 16.1 s for the slowest 1%. The transaction, its EB, the votes and the block each cross the network, and blocks need the spacing of one more crossing. A flood took 0.3 s. At the longest one-way delay of 0.15 s, the five would take 0.75 s.
+
+### The phases
+
+Milliseconds from the slot until that share of the nodes had finished, for the median block or EB, with the 95th percentile over them in parentheses. The columns under attack include the faulty nodes.
+
+| Phase | Half | 90% | Last | Under attack: half | 90% | Last |
+|---|---:|---:|---:|---:|---:|---:|
+| Announcement received | 68 (187) | 149 (254) | 235 (424) | 166 | 246 | 388 |
+| EB validated | 800 (1,052) | 1,153 (1,395) | 3,088 (4,915) | 1,422 | 5,189 | 7,629 |
+| Voted | 1,327 (1,451) | 1,425 (1,526) | 1,736 (1,985) | 1,525 | 2,139 | 4,502 |
+| Certificate received | 1,740 (1,978) | 1,822 (2,031) | 1,961 (2,266) | 4,550 | 4,639 | 4,928 |
+| Block adopted | 198 (319) | 271 (394) | 463 (778) | 252 | 375 | 626 |
+| Block executed | 210 (344) | 284 (431) | 1,024 (2,876) | 284 | 510 | 3,790 |
+
+The mean stages of the whole run were sealing 1.49 s, diffusion 1.27 s, announcement 0.75 s, certificate 2.21 s, commit 2.68 s and execution 0.27 s. Without faults, 148 of 226 bodies were empty, and 79% of the announced EBs were certified.
+
+### How the nodes spent their time
+
+| The median node | No faults | Under attack |
+|---|---:|---:|
+| Computing, of its 4 cores | 9% | 11% |
+| Waiting for a core, summed over threads | 0.18 cores | 0.20 cores |
+| Receiving; sending, of its link | 72%; 73% | 81%; 96% |
+| Writing and syncing | 4% | 4% |
+| Bundles received per second | 391 | 443 |
+| EBs announced; certified per second | 1.96; 1.55 | 0.98; 0.58 |
+| Votes received per second | 4 | 341 |
+| The main thread's ticks | 39 ms/s | 79 ms/s |
+
+**Nodes mostly waited**, so their coordination has to change. They waited for the next leader, the sealing timer, the bundles that an EB names before they have spread, and the equivocation wait. Of the 800 ms until an EB was validated, validation took 38.
+
+Under attack, the uplinks were full at the same offered load. Votes fell back to polling, and a certificate took 2.6 times as long. Admission took the spam for a backlog and refused honest load. That needs many faulty nodes, because each adds spam: of the 213,000 rows of `scenarios/full-size/fifth-faulty.toml`, simulations refused 121 on 60 nodes, 45,444 on 200 and 14,782 on 600.
+
+### Who was last
+
+In floods, 65-77% of the slowest 5% were in the farthest region, which has a fifth of the nodes. In validation and execution, half were on the tenth of the machines that other tenants slowed most.
+
+## A prototype of the minimum gap
+
+The second build had a gap of 8 slots, 11 slots per block, rounds of 2 s and a confirmation depth of 20.
+
+| Three minutes without faults | Plain Praos | Minimum gap |
+|---|---:|---:|
+| p50; p99 | 6.4 s; 16.1 s | 5.3 s; 8.4 s |
+| Price to liquidation, p99 | 22.4 s | 15.2 s |
+| Confirmation, p99 | 103 s | 43 s |
+| Missed | 0 | 7 of 348,000 |
+| Δ | 0.42 s | 0.45 s |
+| Orphaned blocks, in the whole run | 9% | 26% |
+| Rollbacks per node and minute | 1 | 6 |
+| Announced EBs that were certified | 79% | 58% |
+
+Then a region with 40% of the stake was down for 60 s, and 44% of the liquidations of that time missed. Its nodes converged in 12 s. But 60 to 100 s later, 82% of the load and 98% of the liquidations still missed, and only 19 EBs were certified in 80 s. During the outage, up to 57% of the surviving nodes were not ready, and afterwards the load generator fell 7 s behind.
+
+## What a run costs
+
+The first run took 38 minutes, and the second 10. A node stored about 2.3 GB in 30 minutes. Eight nodes per machine were tried on only three machines.
