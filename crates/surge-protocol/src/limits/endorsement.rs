@@ -64,7 +64,7 @@ impl EndorsementLimits {
             Duration::from_millis(config.get_min_commit_age_ms(parameters) / 8);
         Self {
             max_eb_transactions: super::MempoolLimits::new(base, config, parameters)
-                .max_eb_transactions,
+                .large_eb_transactions,
             max_announced_bytes: base
                 .count_link_bytes(vote_deadline / 3)
                 .max(base.count_budget_bytes(vote_deadline / 3)),

@@ -15,6 +15,7 @@ const MIN_RELEASE_DIVISOR: u64 = 4;
 const TYPICAL_TRANSACTION_BYTES: u64 = 412;
 /// Work of selecting a common transaction, with an allowance for failed candidates.
 const TYPICAL_SELECTION_WORK: Work = 40_000;
+const MIN_EB_TRANSACTION_LIMIT: u64 = 8_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct MempoolLimits {
@@ -39,6 +40,9 @@ pub struct MempoolLimits {
     /// Most transactions that a producer puts into one EB. It bounds the time to forge and to
     /// validate; a larger backlog goes into consecutive follow-ups.
     pub max_eb_transactions: usize,
+    /// `max_eb_transactions` at the default R. The signs of a CPU shortage count no larger EB, or a
+    /// higher R would lower their thresholds.
+    pub large_eb_transactions: usize,
     /// Work after which the selection of an EB stops, counting failed candidates.
     pub max_selection_work: Work,
     /// Most script work in one EB. A voter that has not run those scripts yet does so on one worker,
@@ -51,8 +55,9 @@ pub struct MempoolLimits {
 impl MempoolLimits {
     /// Estimates the CPU time of selecting one EB from `backlog_bytes` of bundles.
     pub fn estimate_selection_cost(&self, backlog_bytes: u64) -> Duration {
-        let work = backlog_bytes / TYPICAL_TRANSACTION_BYTES * TYPICAL_SELECTION_WORK;
-        Duration::from_nanos(work.min(self.max_selection_work))
+        let transaction_count = backlog_bytes / TYPICAL_TRANSACTION_BYTES;
+        let max_count = self.large_eb_transactions as u64;
+        Duration::from_nanos(transaction_count.min(max_count) * TYPICAL_SELECTION_WORK)
     }
 
     pub(super) fn new(
@@ -65,7 +70,7 @@ impl MempoolLimits {
             // The upper bound is what one core selects within the lead time of a draft.
             ChainRule::Pipelined => (base.count_budget_bytes(MAX_EB_DURATION)
                 / TYPICAL_TRANSACTION_BYTES)
-                .clamp(8_000, 32_000),
+                .clamp(MIN_EB_TRANSACTION_LIMIT, 32_000),
         };
         let (lane, block_interval_ms) = (&base.timing, base.block_interval.as_millis() as u64);
         let body_bytes_per_s = parameters.max_body_bytes * 1_000 / block_interval_ms;
@@ -99,6 +104,10 @@ impl MempoolLimits {
             script_work_per_s: max_eb_script_work.saturating_mul(1_000) / eb_interval_ms,
             body_bytes_per_s,
             max_eb_transactions: max_eb_transactions as usize,
+            large_eb_transactions: match config.chain_rule {
+                ChainRule::Cip164 => max_eb_transactions,
+                ChainRule::Pipelined => MIN_EB_TRANSACTION_LIMIT,
+            } as usize,
             max_selection_work: max_eb_transactions * TYPICAL_SELECTION_WORK,
             max_eb_script_work,
             orphan_timeout: 12 * base.block_interval,

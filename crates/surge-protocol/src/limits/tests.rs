@@ -21,3 +21,16 @@ fn the_memory_budget_must_match_the_budget_rate() {
         "memory_budget_mb is 2000, but budget_rate_bytes_s of 11000000 requires at least 4950"
     );
 }
+
+#[test]
+fn signs_of_a_cpu_shortage_do_not_depend_on_the_budget_rate() {
+    let [base, raised] = [1, 10].map(|factor| {
+        let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |genesis| {
+            genesis.parameters.budget_rate_bytes_s *= factor;
+        });
+        let limits = ProtocolLimits::from_genesis(&network.config, &NodeSettings::default());
+        let selection_cost = limits.mempool.estimate_selection_cost(100_000_000);
+        (selection_cost, limits.endorsement.max_eb_transactions)
+    });
+    assert_eq!(raised, base);
+}
