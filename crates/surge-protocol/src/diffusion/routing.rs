@@ -164,7 +164,7 @@ impl Diffusion {
                 RequestKey::Chunk(key, _) => self.downloader.chunks.remove_holder(key, peer),
                 _ => {}
             }
-            self.downloader.record_outcome(request, false);
+            (self.downloader).record_failure(request, self.scheduler.mesh.members());
         }
     }
 }

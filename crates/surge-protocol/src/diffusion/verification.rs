@@ -51,7 +51,7 @@ impl Diffusion {
             .scheduler
             .finish_request(now, RequestKey::Bundle(id), peer, size);
         if let Some(request) = request {
-            self.downloader.record_outcome(request, true);
+            self.downloader.record_success(request);
         }
         let is_useful = !self.verifications.contains_key(&hash)
             && (self.downloader.is_bundle_missing(hash)

@@ -291,6 +291,9 @@ impl Node {
             DiffusionEvent::InvalidBody(hash) => self
                 .chain
                 .invalidate_block(hash, "the body does not decode"),
+            // A node that is ready can wait, and new peers would only add to a congestion.
+            DiffusionEvent::DataUnavailable if self.effects.readiness.is_ready() => {}
+            DiffusionEvent::DataUnavailable => self.peers.redraw_peer(&mut self.effects),
             DiffusionEvent::SlowPeer(peer) => {
                 self.peers
                     .replace_peer(&mut self.effects, peer, "requests timed out".to_owned());

@@ -19,6 +19,8 @@ use crate::{Effects, Output, PeerId, PeerInfo};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const REDIAL_INTERVAL: Duration = Duration::from_secs(3);
+/// A new peer needs about this long to join and to answer a request.
+const REDRAW_INTERVAL: Duration = Duration::from_secs(2);
 /// Smallest gain in round-trip time for which a near peer is replaced, besides a gain of a third.
 const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(15);
 /// Range of the time between two replacements of a random peer, which end any lasting eclipse.
@@ -43,6 +45,7 @@ pub(super) struct DialSchedule {
     pending: BTreeMap<SocketAddr, Dial>,
     maintain_at: Timestamp,
     redial_at: Timestamp,
+    redraw_at: Timestamp,
     probe_at: Timestamp,
     rotate_at: Option<Timestamp>,
     started_at: Option<Timestamp>,
@@ -78,6 +81,16 @@ impl PeerManager {
         self.dial_schedule.pending.remove(&address);
         self.directory.record_dial(address, None);
         self.address_book.record_failure(effects.now, address);
+    }
+
+    /// Replaces a peer that was drawn by stake, because no peer has some certified data. Most stake
+    /// holds that, but after a partition all peers can be on the side that missed it.
+    pub fn redraw_peer(&mut self, effects: &mut Effects) {
+        if self.dial_schedule.redraw_at <= effects.now {
+            tracing::info!("no peer serves the data of a certified EB; dialing another pool");
+            self.dial_schedule.redraw_at = effects.now + REDRAW_INTERVAL;
+            self.dial_candidate(effects, Role::Staked);
+        }
     }
 
     /// Records a successful dial and returns the role for which it was made.

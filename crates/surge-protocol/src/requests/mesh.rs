@@ -9,8 +9,8 @@ use rand::seq::SliceRandom;
 use surge_consensus::Timestamp;
 
 use super::{
-    CONGESTED_QUEUE_DELAY, MIN_TIMEOUT, Peer, PeerIndex, PeerSet, SPECULATIVE_LINK_SHARE,
-    create_allowance, loan::UplinkLoan,
+    CONGESTED_QUEUE_DELAY, MAX_PENDING_REQUESTS, MIN_TIMEOUT, Peer, PeerIndex, PeerSet,
+    SPECULATIVE_LINK_SHARE, create_allowance, loan::UplinkLoan,
 };
 use crate::{
     Effects, Message, PeerId, PeerInfo, Priority, TICK_INTERVAL, token_bucket::TokenBucket,
@@ -26,6 +26,10 @@ const PRODUCER_LINK_SHARE: (u64, u64) = (2, 1);
 /// Beyond this uplink queue, everything but bodies is refused. The limit halves for each weaker claim:
 /// requests beyond the peer's share, history, and unearned requests of peers without stake.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1_300);
+
+/// One request may be outstanding per this many bytes of a second of the link, so that replies of
+/// 3 kB fill it at a round trip of 300 ms.
+const LINK_BYTES_PER_REQUEST: u64 = 10_000;
 
 /// A message that answers a request.
 pub(crate) trait Reply: Into<Message> {
@@ -85,7 +89,12 @@ impl Mesh {
         let Some(index) = (!self.members).iter().next() else {
             return;
         };
-        let peer = Peer::new(id, info, self.link_bytes_per_s);
+        let peer = Peer::new(
+            id,
+            info,
+            self.link_bytes_per_s,
+            self.get_max_request_count(),
+        );
         match self.peers.get_mut(index) {
             Some(entry) => *entry = peer,
             None => self.peers.push(peer),
@@ -125,6 +134,11 @@ impl Mesh {
 
     pub fn count_goodput_bytes(&self, duration: Duration) -> u64 {
         self.link_bytes_per_s * GOODPUT_PERCENT / 100 * duration.as_millis() as u64 / 1_000
+    }
+
+    /// Returns how many requests may be outstanding at one peer.
+    pub fn get_max_request_count(&self) -> usize {
+        MAX_PENDING_REQUESTS.max((self.link_bytes_per_s / LINK_BYTES_PER_REQUEST) as usize)
     }
 
     pub fn get_transfer_time(&self, bytes: u64) -> Duration {

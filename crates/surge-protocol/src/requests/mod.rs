@@ -15,6 +15,7 @@ mod score;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use itertools::Itertools;
 use surge_consensus::{EbReference, Timestamp};
 
 pub use self::keys::{BundleOffer, OriginHint, PartKey, SegmentKey, ShortId};
@@ -32,7 +33,8 @@ const REQUEST_BURST: Duration = Duration::from_millis(50);
 /// Requests for this much link time may be outstanding at one peer, or at all peers if that is more.
 const PEER_WINDOW: Duration = Duration::from_millis(55);
 pub(crate) const TOTAL_WINDOW: Duration = Duration::from_millis(600);
-/// Most requests outstanding at one peer, and most of its requests that wait for the disk.
+/// Most requests in one message, and most of a peer's requests that wait for the disk. As many may
+/// be outstanding at one peer, or more on a link above 10 Mb/s.
 pub(crate) const MAX_PENDING_REQUESTS: usize = 128;
 /// A peer that reports a longer uplink queue has its window divided by the number of peers.
 const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(120);
@@ -175,6 +177,18 @@ impl RequestScheduler {
                             || best_time + 2 * hedge_delay <= expected_at)
             };
         outstanding.all(is_superseded).then_some(best)
+    }
+
+    /// Like [`Self::select_peer`], from the first of `preferences` that has a peer to ask.
+    pub fn select_preferred_peer(
+        &self,
+        now: Timestamp,
+        key: RequestKey,
+        priority: Priority,
+        preferences: impl IntoIterator<Item = PeerSet>,
+    ) -> Option<PeerIndex> {
+        (preferences.into_iter().dedup())
+            .find_map(|peers| self.select_peer(now, key, priority, peers))
     }
 
     /// Returns whether a reply for `key` is expected within the hedging delay of `priority`.

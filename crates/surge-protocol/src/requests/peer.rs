@@ -15,17 +15,28 @@ const SERVICE_LINK_SHARE: (u64, u64) = (8, 2);
 const LINK_BYTES_PER_SEGMENT: u64 = 10_000;
 
 /// The requests that a peer has not answered.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Window {
     pub bytes: u64,
     pub request_count: usize,
-    /// How far the limit of `request_count` is below [`MAX_PENDING_REQUESTS`].
+    /// The limit of `request_count` while no request fails.
+    capacity: usize,
+    /// How far the limit is below `capacity`.
     reduction: usize,
 }
 
 impl Window {
+    fn new(capacity: usize) -> Self {
+        Self {
+            bytes: 0,
+            request_count: 0,
+            capacity,
+            reduction: 0,
+        }
+    }
+
     pub fn get_max_request_count(&self) -> usize {
-        MAX_PENDING_REQUESTS - self.reduction
+        self.capacity - self.reduction
     }
 
     pub fn increase_limit(&mut self) {
@@ -90,7 +101,12 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub fn new(id: PeerId, info: &PeerInfo, link_bytes_per_s: u64) -> Self {
+    pub fn new(
+        id: PeerId,
+        info: &PeerInfo,
+        link_bytes_per_s: u64,
+        max_request_count: usize,
+    ) -> Self {
         let segments_per_s = link_bytes_per_s.div_ceil(LINK_BYTES_PER_SEGMENT);
         Self {
             id,
@@ -103,7 +119,7 @@ impl Peer {
             is_own_producer: false,
             score: PeerScore::new(link_bytes_per_s),
             credit_bytes: 0,
-            windows: Default::default(),
+            windows: std::array::from_fn(|_| Window::new(max_request_count)),
             relay_score: 0,
             subscribed_stripes: 0,
             served_stripes: 0,

@@ -26,7 +26,9 @@ use super::{
     DiffusionEvent, DiffusionMessage, EbStatus, cache::BundleCache, chunks::ChunkExchange,
     verification::may_fetch, writer::ObjectWriter,
 };
-use crate::requests::{PeerIndex, PeerSet, Request, RequestKey, RequestScheduler};
+use crate::requests::{
+    MAX_PENDING_REQUESTS, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler,
+};
 use crate::{Effects, Object, ObjectKey, Priority};
 
 #[derive(Debug)]
@@ -96,13 +98,23 @@ impl Downloader {
         );
     }
 
-    /// Records whether the peer of `request` has turned out to hold the data of its EB.
-    pub fn record_outcome(&mut self, request: Request, is_success: bool) {
-        if !is_success && matches!(request.key, RequestKey::Segment(_)) {
+    /// Records that the peer of `request` holds the data of its EB.
+    pub fn record_success(&mut self, request: Request) {
+        if let Some(collection) = request.eb.and_then(|eb| self.get_collection(&eb)) {
+            collection.sources.record_success(request);
+        }
+    }
+
+    /// Reports the data of a certified EB as unavailable once all `members` have failed it.
+    pub fn record_failure(&mut self, request: Request, members: PeerSet) {
+        if matches!(request.key, RequestKey::Segment(_)) {
             self.refusing_peers.insert(request.peer);
         }
-        if let Some(collection) = request.eb.and_then(|eb| self.get_collection(&eb)) {
-            collection.sources.record_outcome(request.peer, is_success);
+        if let Some(collection) = request.eb.and_then(|eb| self.get_collection(&eb))
+            && collection.sources.record_failure(request, members)
+            && request.priority <= Priority::Certified
+        {
+            self.events.push_back(DiffusionEvent::DataUnavailable);
         }
     }
 
@@ -148,13 +160,13 @@ impl Downloader {
                 .sources
                 .retry_failed_peers(now, priority, scheduler.timeout());
             if let Some(download) = &collection.write_set {
-                if segment_count < write_sets::MAX_ACTIVE_SEGMENT_COUNT {
+                if segment_count < write_sets::get_max_active_segment_count(&scheduler.mesh) {
                     segment_count += download.request_segments(
                         effects,
                         scheduler,
                         (eb, priority),
                         &self.write_set_sizes,
-                        collection.sources.get_candidates(true),
+                        &collection.sources,
                         self.refusing_peers,
                     );
                 }
@@ -187,7 +199,10 @@ impl Downloader {
                     );
                 }
                 let (key, bytes) = (RequestKey::Bundle(hash.into()), bytes.into());
-                let Some(peer) = scheduler.select_peer(now, key, priority, sources) else {
+                let untried = holders | sources & !collection.sources.get_failed_peers(key);
+                let Some(peer) =
+                    scheduler.select_preferred_peer(now, key, priority, [untried, sources])
+                else {
                     continue;
                 };
                 let is_probe = !holders.contains(peer) && collection.sources.record_request(peer);
@@ -198,11 +213,10 @@ impl Downloader {
                 batches.entry(peer).or_default().push(hash);
             }
             for (peer, hashes) in batches {
-                scheduler.mesh.send_control(
-                    effects,
-                    peer,
-                    DiffusionMessage::GetBundles { priority, hashes },
-                );
+                for hashes in hashes.chunks(MAX_PENDING_REQUESTS).map(Vec::from) {
+                    let message = DiffusionMessage::GetBundles { priority, hashes };
+                    scheduler.mesh.send_control(effects, peer, message);
+                }
             }
         }
     }

@@ -2,13 +2,16 @@
 //!
 //! Each peer is first asked for one bundle, and gets further requests once it has delivered. An EB
 //! whose data nobody has therefore costs one small request per peer and retry.
+//!
+//! For each item, the peers that have not failed it come first. The nearest peers would otherwise
+//! take every retry, and after a partition those are the ones that lack the same data.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use surge_consensus::Timestamp;
 
 use crate::Priority;
-use crate::requests::{PeerIndex, PeerSet};
+use crate::requests::{PeerIndex, PeerSet, Request, RequestKey};
 
 #[derive(Debug, Default)]
 pub(super) struct Sources {
@@ -17,6 +20,8 @@ pub(super) struct Sources {
     /// Peers with an unanswered probe or a failed request since the last retry.
     excluded: PeerSet,
     retry_at: Timestamp,
+    /// The peers that have failed each item. A set is removed once it has every peer.
+    failures: BTreeMap<RequestKey, PeerSet>,
 }
 
 impl Sources {
@@ -27,6 +32,10 @@ impl Sources {
         } else {
             self.confirmed
         }
+    }
+
+    pub fn get_failed_peers(&self, key: RequestKey) -> PeerSet {
+        self.failures.get(&key).copied().unwrap_or_default()
     }
 
     /// Lets peers that lacked a bundle be asked again: once per request `timeout` for an uncertified
@@ -51,13 +60,18 @@ impl Sources {
         is_probe
     }
 
-    pub fn record_outcome(&mut self, peer: PeerIndex, is_success: bool) {
-        let (joined, left) = if is_success {
-            (&mut self.confirmed, &mut self.excluded)
-        } else {
-            (&mut self.excluded, &mut self.confirmed)
-        };
-        joined.insert(peer);
-        left.remove(peer);
+    pub fn record_success(&mut self, request: Request) {
+        self.confirmed.insert(request.peer);
+        self.excluded.remove(request.peer);
+        self.failures.remove(&request.key);
+    }
+
+    /// Returns whether every one of `members` has now failed the item.
+    pub fn record_failure(&mut self, request: Request, members: PeerSet) -> bool {
+        self.excluded.insert(request.peer);
+        self.confirmed.remove(request.peer);
+        let failed_peers = self.failures.entry(request.key).or_default();
+        failed_peers.insert(request.peer);
+        (members & !*failed_peers).is_empty() && self.failures.remove(&request.key).is_some()
     }
 }

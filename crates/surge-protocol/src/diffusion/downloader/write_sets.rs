@@ -13,6 +13,7 @@ use surge_ledger::{WriteSetForm, WriteSetSegment};
 use super::{
     Downloader,
     assembly::{Assembly, AssemblyState},
+    sources::Sources,
 };
 use crate::diffusion::{DiffusionEvent, DiffusionMessage, SegmentKey};
 use crate::requests::{Mesh, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler};
@@ -24,9 +25,12 @@ const MIN_BACKLOG: Duration = Duration::from_secs(2);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The usual ratio of the size of transactions to that of their write set.
 pub(in crate::diffusion) const WRITE_SET_SIZE_RATIO: u64 = 6;
+
 /// The segments of an EB are requested while earlier EBs lack fewer than this many. That fills the
 /// link even with small EBs, and bounds the probes of peers that lack them.
-pub(super) const MAX_ACTIVE_SEGMENT_COUNT: usize = 64;
+pub(super) fn get_max_active_segment_count(mesh: &Mesh) -> usize {
+    mesh.get_max_request_count() / 2
+}
 
 /// Estimates the size of write sets from the recent segments. Large outputs, such as those with
 /// inline datums, make it several times the usual one.
@@ -113,7 +117,7 @@ impl WriteSetDownload {
         scheduler: &mut RequestScheduler,
         (eb, priority): (EbReference, Priority),
         sizes: &WriteSetSizes,
-        mut sources: PeerSet,
+        sources: &Sources,
         refusing_peers: PeerSet,
     ) -> usize {
         let now = effects.now;
@@ -122,9 +126,8 @@ impl WriteSetDownload {
             .0
             .iter()
             .filter_map(|segment| segment.received.as_ref());
-        sources |= received
-            .filter_map(|segment| scheduler.mesh.find_peer(segment.sender))
-            .collect::<PeerSet>();
+        let senders = received.filter_map(|segment| scheduler.mesh.find_peer(segment.sender));
+        let candidates = sources.get_candidates(true) | senders.collect::<PeerSet>();
         let mut missing =
             Vec::from_iter(self.0.iter().filter(|segment| segment.received.is_none()));
         // Nodes that catch up together fetch in different orders, so that they can serve each other.
@@ -134,10 +137,10 @@ impl WriteSetDownload {
                 RequestKey::Segment(segment.key),
                 sizes.estimate_bytes(segment.bundle_bytes),
             );
+            let untried = candidates & !sources.get_failed_peers(key);
+            let preferences = [untried & !refusing_peers, untried, candidates];
             if scheduler.has_capacity(now)
-                && let Some(peer) = [sources & !refusing_peers, sources]
-                    .into_iter()
-                    .find_map(|peers| scheduler.select_peer(now, key, priority, peers))
+                && let Some(peer) = scheduler.select_preferred_peer(now, key, priority, preferences)
             {
                 scheduler.insert_request(now, Request::new(key, peer, bytes, priority, Some(eb)));
                 let (key, form) = (
@@ -308,6 +311,7 @@ impl Downloader {
             Some(received)
         });
         let ReceivedSegment { sender, form, .. } = invalid_segment?;
+        tracing::info!(hash = %rejected.hash, ?form, "a write set segment does not match its hash; requesting its full form");
         for (_, segment) in segments {
             segment
                 .received

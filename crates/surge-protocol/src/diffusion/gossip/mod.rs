@@ -127,10 +127,14 @@ impl BundleGossip {
         let peer = &mut mesh[index];
         peer.inventory_sent_at = effects.now;
         let was_catching_up = mem::replace(&mut peer.is_catch_up_announced, self.is_catching_up);
+        let request_count = peer
+            .unsent_requests
+            .len()
+            .min(crate::requests::MAX_PENDING_REQUESTS);
         let message = DiffusionMessage::Inventory {
             queue_delay_ms: u16::try_from(queue_delay.as_millis()).unwrap_or(u16::MAX),
             offers: mem::take(&mut peer.unsent_offers),
-            requests: mem::take(&mut peer.unsent_requests),
+            requests: Vec::from_iter(peer.unsent_requests.drain(..request_count)),
             is_catching_up: (self.is_catching_up != was_catching_up).then_some(self.is_catching_up),
         };
         mesh.send_control(effects, index, message);

@@ -1,12 +1,91 @@
-//! A node that is far behind fetches many small EBs.
+//! A node that is far behind fetches EBs that few of its peers have.
 
-use surge_consensus::testing::select_bundles;
+use std::{sync::Arc, time::Duration};
 
-use super::network::Network;
+use surge_consensus::{EbData, testing::select_bundles};
+
+use super::network::{Network, TestNode};
 use crate::{
     Object, Priority,
-    diffusion::{Demand, DiffusionEvent, EbDemand, EbStatus},
+    diffusion::{Demand, DiffusionEvent, DiffusionMessage, EbDemand, EbStatus},
 };
+
+const NEAR_PEER_COUNT: usize = 16;
+const FAR_PEER: usize = NEAR_PEER_COUNT + 1;
+
+fn store_endorser_block(node: &mut TestNode, data: &EbData, bundle_count: usize) {
+    let bundles = data.bundles.iter().take(bundle_count);
+    let bundles = bundles.map(|verified| Object::Bundle(verified.bundle.clone()));
+    let objects = bundles.chain([Object::Manifest(data.manifest.clone())]);
+    (node.store.objects).extend(objects.map(|object| (object.key(), object)));
+}
+
+/// Node 0 demands an EB of `bundle_count` bundles of 15 kB. Its near peers lack the last one, as after
+/// a partition. The far peer has all, and is not connected yet.
+fn create_former_partition(bundle_count: usize) -> (Network, Arc<EbData>) {
+    let mut network = Network::new(FAR_PEER + 1);
+    let fixture = &network.fixture;
+    let bundles = (0..bundle_count).map(|index| {
+        let payment = fixture.sign_transaction(fixture.begin_payment(index).pad_to(15_000));
+        fixture.create_bundle(0, &[payment])
+    });
+    let data = select_bundles(bundles.collect());
+    store_endorser_block(&mut network.nodes[FAR_PEER], &data, bundle_count);
+    for peer in 1..=NEAR_PEER_COUNT {
+        store_endorser_block(&mut network.nodes[peer], &data, bundle_count - 1);
+        network.connect_nodes(0, peer);
+    }
+    network.nodes[0].set_demand(Demand {
+        endorser_blocks: vec![EbDemand {
+            eb: data.get_reference(),
+            slot: 0,
+            priority: Priority::Certified,
+        }],
+        ..Demand::default()
+    });
+    (network, data)
+}
+
+fn is_missing(node: &TestNode, data: &EbData) -> bool {
+    let status = node.diffusion.get_endorser_block(&data.get_reference());
+    matches!(status, EbStatus::Missing)
+}
+
+/// With 2 bundles the node fetches those, and with 200 the write set.
+#[test]
+fn last_item_arrives_from_the_only_holder_although_it_is_far_and_was_busy() {
+    for (bundle_count, kind) in [(2, "bundle"), (200, "write_set")] {
+        let (mut network, data) = create_former_partition(bundle_count);
+        network.connect_at_distance(0, FAR_PEER, Duration::from_millis(300));
+        network.nodes[FAR_PEER].filter_message = |message| {
+            Some(match message {
+                DiffusionMessage::Segment { key, .. } => {
+                    DiffusionMessage::BundlesUnavailable(vec![key.into()])
+                }
+                other => other,
+            })
+        };
+        network.run_for_ms(4_000);
+        network.nodes[FAR_PEER].filter_message = Some;
+        network.run_for_ms(2_000);
+        assert!(!is_missing(&network.nodes[0], &data), "{kind}");
+        assert!(network.nodes[0].get_received_bytes(kind) > 0, "{kind}");
+    }
+}
+
+#[test]
+fn item_that_every_peer_has_failed_is_reported_and_then_fetched_from_a_new_peer() {
+    for bundle_count in [2, 200] {
+        let (mut network, data) = create_former_partition(bundle_count);
+        network.run_for_ms(4_000);
+        let mut events = network.nodes[0].events.iter();
+        assert!(events.any(|event| matches!(event, DiffusionEvent::DataUnavailable)));
+        assert!(is_missing(&network.nodes[0], &data));
+        network.connect_at_distance(0, FAR_PEER, Duration::from_millis(300));
+        network.run_for_ms(2_000);
+        assert!(!is_missing(&network.nodes[0], &data));
+    }
+}
 
 #[test]
 fn small_ebs_arrive_as_write_sets_from_the_only_peer_that_has_not_pruned_them() {
@@ -20,12 +99,7 @@ fn small_ebs_arrive_as_write_sets_from_the_only_peer_that_has_not_pruned_them() 
             select_bundles(Vec::from_iter((transactions.chunks(25)).map(|chunk| {
                 network.fixture.create_bundle(missing.len() as u64, chunk)
             })));
-        let bundles = (data.bundles.iter()).map(|verified| Object::Bundle(verified.bundle.clone()));
-        let objects = bundles.chain([Object::Manifest(data.manifest.clone())]);
-        let store = &mut network.nodes[PEER_COUNT].store;
-        store
-            .objects
-            .extend(objects.map(|object| (object.key(), object)));
+        store_endorser_block(&mut network.nodes[PEER_COUNT], &data, data.bundles.len());
         missing.push(EbDemand {
             eb: data.get_reference(),
             slot: 0,

@@ -142,11 +142,16 @@ impl Network {
     }
 
     pub fn connect_nodes(&mut self, first: usize, second: usize) {
+        self.connect_at_distance(first, second, 2 * TICK_INTERVAL);
+    }
+
+    /// The nodes rank each other by `round_trip_time`, but their messages still take one tick.
+    pub fn connect_at_distance(&mut self, first: usize, second: usize, round_trip_time: Duration) {
         for (index, remote) in [(first, second), (second, first)] {
             let info = testing::create_peer_info(
                 surge_crypto::ed25519::PublicKey([remote as u8; 32]),
                 index == first,
-                2 * TICK_INTERVAL,
+                round_trip_time,
             );
             let node = &mut self.nodes[index];
             node.diffusion

@@ -11,7 +11,11 @@ use crate::{
 };
 
 fn create_scheduler(peer_count: usize) -> RequestScheduler {
-    let mut scheduler = RequestScheduler::new(super::network::LINK_BYTES_PER_S);
+    create_scheduler_on_link(peer_count, super::network::LINK_BYTES_PER_S)
+}
+
+fn create_scheduler_on_link(peer_count: usize, link_bytes_per_s: u64) -> RequestScheduler {
+    let mut scheduler = RequestScheduler::new(link_bytes_per_s);
     for peer in 0..peer_count {
         let identity = surge_crypto::ed25519::PublicKey([peer as u8; 32]);
         let info = testing::create_peer_info(identity, true, TICK_INTERVAL);
@@ -104,4 +108,22 @@ fn relay_keeps_its_producer_despite_timeouts() {
         list_slow_peers(&mut run_requests_on(scheduler, &[99, 99])),
         [1]
     );
+}
+
+#[test]
+fn requests_to_one_peer_cover_a_long_round_trip_of_a_fast_link() {
+    const BUNDLE_BYTES: u64 = 4_000;
+    for link_bytes_per_s in [1_250_000, 12_500_000, 125_000_000] {
+        let mut scheduler = create_scheduler_on_link(1, link_bytes_per_s);
+        let (now, priority, mut request_count) = (Timestamp::default(), Priority::History, 0);
+        while let Some(peer) = scheduler.find_fastest_peer(now, scheduler.mesh.members(), false) {
+            let key = RequestKey::Bundle(ShortId(request_count));
+            scheduler.insert_request(now, Request::new(key, peer, BUNDLE_BYTES, priority, None));
+            request_count += 1;
+        }
+        let link_time = scheduler
+            .mesh
+            .get_transfer_time(request_count * BUNDLE_BYTES);
+        assert!(link_time >= Duration::from_millis(300), "{link_time:?}");
+    }
 }

@@ -55,6 +55,30 @@ fn partition_heals_within_ten_seconds_although_both_sides_are_full() {
 }
 
 #[test]
+fn redraw_reaches_the_other_side_of_a_former_partition_and_is_rate_limited() {
+    let mut network = Network::new(100);
+    network.run_for(20);
+    network.start_partition(20);
+    network.run_for(20);
+    network.partition_index = 0;
+    network.run_for(70);
+    let list_drawn_peers = |network: &Network| {
+        let drawn = network.nodes[0].0.iter_active(Some(Role::Staked));
+        BTreeSet::from_iter(drawn.map(|(_, connection)| connection.info.address))
+    };
+    let mut addresses = BTreeSet::new();
+    for _ in 0..20 {
+        let (manager, effects) = &mut network.nodes[0];
+        (0..100).for_each(|_| manager.redraw_peer(effects));
+        network.run_for(1);
+        assert!(list_drawn_peers(&network).len() <= 2);
+        addresses.extend(list_drawn_peers(&network));
+    }
+    assert!((7..=13).contains(&addresses.len()), "{addresses:?}");
+    assert!(addresses.last() >= Some(&get_address(20)));
+}
+
+#[test]
 fn isolated_node_rejoins_within_four_seconds() {
     let mut network = Network::new(30);
     network.run_for(20);
