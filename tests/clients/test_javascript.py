@@ -1,4 +1,4 @@
-"""Lucid Evolution and Mesh build, sign and submit transactions."""
+"""Lucid Evolution, Mesh and the Ogmios client build, submit and follow transactions."""
 
 import pycardano as cardano
 import pytest
@@ -6,7 +6,10 @@ from gateway import Gateway, Wallet
 from support import ACCEPTING_SCRIPT, ADA, run_script
 
 
-@pytest.mark.parametrize("script", ["mesh.js", "lucid.js", "mesh_plutus.js", "lucid_plutus.js"])
+@pytest.mark.parametrize(
+    "script",
+    ["mesh.js", "lucid.js", "mesh_plutus.js", "lucid_plutus.js", "ogmios.js", "lucid_kupmios.js"],
+)
 def test_sdk_locks_spends_and_mints(devnet, script):
     output = run_script(
         script,

@@ -19,10 +19,11 @@ use tokio::sync::watch;
 use super::base_url::BaseUrlOptions;
 use super::config::{ApiConfig, IpNetwork, Secret};
 use super::connections::Connection;
-use super::error::{ApiError, ApiResult};
+use super::error::{ApiError, ApiResult, check_count};
 use super::origin::{has_allowed_host, has_private_host, is_cross_origin, is_public_route};
 use crate::proxy::{find_client_address, is_forwarded};
 use crate::rate_limit::RateLimiter;
+use crate::types::MAX_STATUS_BATCH_COUNT;
 
 /// The routes whose handlers call [`Client::charge_batch`].
 const BATCH_PATHS: [&str; 2] = ["/v1/transactions", "/v1/transactions/status"];
@@ -116,6 +117,15 @@ impl AccessControl {
         }
     }
 
+    /// Gives `client`, which an earlier configuration may have identified, its current rate limit.
+    pub fn refresh_client(&self, client: &mut Client) {
+        client.limiter = match client.id {
+            _ if client.is_admin => None,
+            ClientId::Token(token) => self.tokens.get(&token).cloned().flatten(),
+            ClientId::Network(_) => self.anonymous_limiter.clone(),
+        };
+    }
+
     /// An unknown token counts as none, because some SDKs always send a `project_id`.
     fn identify_client(
         &self,
@@ -164,6 +174,13 @@ impl AccessControl {
     }
 }
 
+/// Returns as how many requests a lookup of `key_count` ids or addresses counts. `name` appears in errors.
+pub fn count_lookup_requests(name: &str, key_count: usize) -> ApiResult<usize> {
+    const KEYS_PER_REQUEST: usize = 100;
+    check_count(name, key_count, MAX_STATUS_BATCH_COUNT)?;
+    Ok(key_count.div_ceil(KEYS_PER_REQUEST))
+}
+
 fn get_header_token(headers: &HeaderMap) -> Option<&[u8]> {
     let get_header = |name| headers.get(name).map(HeaderValue::as_bytes);
     get_header("authorization")
@@ -178,6 +195,15 @@ impl Client {
         match self.is_batch_charged.swap(true, Ordering::Relaxed) {
             true => Ok(()),
             false => self.charge_requests(request_count.max(1)),
+        }
+    }
+
+    /// Takes one request from the client's bucket as soon as it has one.
+    pub async fn wait_for_rate_limit(&self) {
+        while let Some(limiter) = &self.limiter
+            && let Err(delay) = limiter.try_take_token(self.id, Instant::now())
+        {
+            tokio::time::sleep(delay).await;
         }
     }
 
@@ -217,19 +243,22 @@ pub async fn check_access(
     run_authorized(&access, request, handle_request).await
 }
 
-/// Makes the streamed `body` fail as soon as a reload revokes the rights of `client`.
-fn abort_at_revocation(body: Body, access: Arc<RwLock<AccessControl>>, client: Client) -> Body {
-    let watch_replacement = move || {
+/// Completes when a reload revokes the rights of `client`.
+pub async fn wait_for_revocation(access: Arc<RwLock<AccessControl>>, client: Client) {
+    let watch_replacement = || {
         let access = access.read();
         access
             .admits_client(&client)
             .then(|| access.replacement.subscribe())
     };
-    let revocation = Box::pin(async move {
-        while let Some(mut replacement) = watch_replacement() {
-            while replacement.changed().await.is_ok() {}
-        }
-    });
+    while let Some(mut replacement) = watch_replacement() {
+        while replacement.changed().await.is_ok() {}
+    }
+}
+
+/// Makes the streamed `body` fail as soon as a reload revokes the rights of `client`.
+fn abort_at_revocation(body: Body, access: Arc<RwLock<AccessControl>>, client: Client) -> Body {
+    let revocation = Box::pin(wait_for_revocation(access, client));
     let state = (body.into_data_stream(), revocation);
     Body::from_stream(stream::try_unfold(
         state,

@@ -21,9 +21,9 @@ pub struct BaseUrlOptions {
 pub fn extract_options(mut request: Request) -> Request {
     let (uri, mut options) = (request.uri().clone(), BaseUrlOptions::default());
     let mut path = uri.path_and_query().map_or("/", |path| path.as_str());
-    if let Some(rest) = path.strip_prefix("/token/")
-        && let Some(end) = rest.find('/')
-    {
+    if let Some(rest) = path.strip_prefix("/token/") {
+        // Ogmios's clients request the base URL itself.
+        let end = rest.find('/').unwrap_or(rest.len());
         options.token = Some(percent_decode_str(&rest[..end]).collect());
         path = &rest[end..];
     }

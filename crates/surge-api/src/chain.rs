@@ -199,20 +199,18 @@ impl<'a> Chain<'a> {
         let height = match selector {
             BlockSelector::Latest => Some(self.get_verified_tip()?.height),
             BlockSelector::Height(height) => Some(height),
-            BlockSelector::Hash(hash) => match self
-                .view
-                .unconfirmed
-                .iter()
-                .find(|block| block.hash == hash)
-            {
-                Some(block) => Some(block.height),
-                None => self
-                    .store
-                    .get_block_height(&hash)?
-                    .filter(|height| *height <= self.view.confirmed.height),
-            },
+            BlockSelector::Hash(hash) => self.find_height(&hash)?,
         };
         height.ok_or_else(|| ApiError::not_found(format!("block {selector} is not on the chain")))
+    }
+
+    /// Returns the height of block `hash` if it is on the chain.
+    pub fn find_height(&self, hash: &BlockHash) -> ApiResult<Option<Height>> {
+        match (self.view.unconfirmed.iter()).find(|block| block.hash == *hash) {
+            Some(block) => Ok(Some(block.height)),
+            None => Ok((self.store.get_block_height(hash)?)
+                .filter(|height| *height <= self.view.confirmed.height)),
+        }
     }
 
     /// Fails with 503 while the absence of a transaction or a spend from the index proves nothing.

@@ -8,20 +8,21 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt, stream};
 use serde::Serialize;
 
+use super::error::ApiError;
 use super::limits::RetainedBytes;
-use super::quota::{ClientQuota, Reservation, UNMETERED_BODY_BYTES, attach_reservation};
+use super::quota::{BodyKind, ClientQuota, Reservation, UNMETERED_BODY_BYTES, attach_reservation};
 use super::state::QueryClass;
 
 /// A chunk takes no further element once it has this size.
 const CHUNK_BYTES: usize = 1 << 20;
 
-type ElementEncoder = dyn Fn(usize, &mut Vec<u8>) + Send + Sync;
+type ElementEncoder = dyn Fn(usize, &mut Vec<u8>) -> serde_json::Result<()> + Send + Sync;
 
 /// The elements of a JSON array that have yet to be encoded.
 pub struct LazyArray {
@@ -44,11 +45,12 @@ impl LazyArray {
             encode_element: Box::new(move |index, text| {
                 text.extend((index > 0).then_some(b','));
                 serde_json::to_writer(text, &describe_item(&items[index]))
-                    .expect("every map of a description has string keys");
             }),
         }
     }
 }
+
+pub struct QuotaExhausted;
 
 /// A text whose first chunk is encoded.
 #[derive(Default)]
@@ -56,6 +58,8 @@ pub struct ChunkedText {
     chunk: Vec<u8>,
     /// The elements that did not fit in `chunk`, and the text after them.
     remainder: Option<(LazyArray, Vec<u8>)>,
+    /// Why a value has no JSON form. The client then gets an error instead of the whole text.
+    failure: Option<serde_json::Error>,
 }
 
 impl ChunkedText {
@@ -74,6 +78,16 @@ impl ChunkedText {
         }
     }
 
+    pub fn prepend_text(&mut self, text: &str) {
+        self.chunk.splice(..0, text.bytes());
+    }
+
+    pub fn from_json(value: &impl Serialize) -> Self {
+        let mut text = Self::default();
+        text.failure = serde_json::to_writer(&mut text.chunk, value).err();
+        text
+    }
+
     /// Appends `array`. An earlier array that has filled the chunk is encoded whole first.
     pub fn append_array(&mut self, array: LazyArray) {
         self.fill_chunk(usize::MAX);
@@ -87,7 +101,11 @@ impl ChunkedText {
             && let Some((array, suffix)) = &mut self.remainder
         {
             match array.indexes.next() {
-                Some(index) => (array.encode_element)(index, &mut self.chunk),
+                Some(index) => {
+                    if let Err(error) = (array.encode_element)(index, &mut self.chunk) {
+                        (self.failure, self.remainder) = (Some(error), None);
+                    }
+                }
                 None => {
                     self.chunk.append(suffix);
                     self.remainder = None;
@@ -97,9 +115,21 @@ impl ChunkedText {
     }
 
     /// Returns the memory that the text holds until it has been read.
-    pub fn count_retained_bytes(&self) -> usize {
+    fn count_retained_bytes(&self) -> usize {
         let remainder = self.remainder.as_ref();
         self.chunk.len() + remainder.map_or(0, |(array, _)| array.source_bytes)
+    }
+
+    /// Reserves that memory, unless the text is too small to need quota.
+    pub fn try_reserve(&self, quota: &ClientQuota) -> Result<Option<Reservation>, QuotaExhausted> {
+        let byte_count = self.count_retained_bytes();
+        (byte_count > UNMETERED_BODY_BYTES)
+            .then(|| {
+                quota
+                    .try_reserve(BodyKind::Response, byte_count)
+                    .ok_or(QuotaExhausted)
+            })
+            .transpose()
     }
 
     /// Encodes the further chunks on the client's threads of `class`. The items are small enough to
@@ -120,8 +150,11 @@ impl ChunkedText {
                 let result = quota.run_blocking(class, encode_chunk).await;
                 text = result.map_err(|error| axum::Error::new(error.message))?;
             }
+            if let Some(error) = text.failure {
+                return Err(axum::Error::new(error));
+            }
             let chunk = std::mem::take(&mut text.chunk);
-            Ok::<_, axum::Error>((!chunk.is_empty()).then_some((chunk, (text, quota))))
+            Ok((!chunk.is_empty()).then_some((chunk, (text, quota))))
         });
         let split_chunk = move |chunk| {
             let mut chunk = attach_reservation(chunk, reservation.clone());
@@ -136,13 +169,20 @@ impl ChunkedText {
     /// Returns a JSON response. Call it on a query thread: it measures the length of every element.
     pub fn into_json_response(self, quota: ClientQuota, class: QueryClass) -> Response {
         let content_type = [(header::CONTENT_TYPE, "application/json")];
+        let report_failure =
+            |error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error).into_response();
+        if let Some(error) = self.failure {
+            return report_failure(error);
+        }
         let Some((array, suffix)) = &self.remainder else {
             return (content_type, self.chunk).into_response();
         };
         let (mut length, mut element) = (self.chunk.len() + suffix.len(), Vec::new());
         for index in array.indexes.clone() {
             element.clear();
-            (array.encode_element)(index, &mut element);
+            if let Err(error) = (array.encode_element)(index, &mut element) {
+                return report_failure(error);
+            }
             length += element.len();
         }
         let retained = Extension(RetainedBytes(self.count_retained_bytes()));

@@ -66,6 +66,14 @@ impl Cursor {
         }
     }
 
+    /// Starts after `block` of a chain that is confirmed up to `confirmed_height`.
+    pub fn resume(block: BlockPoint, confirmed_height: Height) -> Self {
+        Self {
+            confirmed_height: confirmed_height.min(block.height),
+            ..Self::new(block, 0)
+        }
+    }
+
     /// The lowest height that a later block or confirmation step can have.
     pub fn next_height(&self) -> Height {
         self.confirmed_height.saturating_add(1).max(self.min_height)

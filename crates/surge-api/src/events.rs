@@ -18,7 +18,7 @@ use super::chain::Chain;
 use super::chunked_text::{ChunkedText, LazyArray};
 use super::cursor::{Cursor, CursorSource, CursorStep};
 use super::error::{ApiError, ApiResult};
-use super::quota::{BodyKind, ClientQuota, Reservation, UNMETERED_BODY_BYTES};
+use super::quota::{BodyKind, ClientQuota, Reservation};
 use super::state::{ApiState, NodeView, QueryClass, to_unix_ms};
 use super::types::{BlockPoint, ChainEvent};
 
@@ -161,16 +161,12 @@ impl<F: EventFormat> Subscription<F> {
             });
             if self.is_synced.is_some() && !is_complete {
                 let batch = self.compute_batch(view).await.ok()?;
-                let (byte_count, mut reservation) = (batch.events.count_retained_bytes(), None);
-                if byte_count > UNMETERED_BODY_BYTES {
-                    reservation = self.quota.try_reserve(BodyKind::Response, byte_count);
-                    if reservation.is_none() {
-                        // The cursor is unchanged, so the events can be computed again.
-                        drop(batch);
-                        self.quota.wait_for_capacity(BodyKind::Response).await;
-                        continue;
-                    }
-                }
+                let Ok(reservation) = batch.events.try_reserve(&self.quota) else {
+                    // The cursor is unchanged, so the events can be computed again.
+                    drop(batch);
+                    self.quota.wait_for_capacity(BodyKind::Response).await;
+                    continue;
+                };
                 self.cursor = batch.cursor;
                 match batch.has_more {
                     _ if !batch.events.is_empty() => return Some((batch.events, reservation)),

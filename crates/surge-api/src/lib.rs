@@ -1,4 +1,5 @@
-//! The HTTP API: `/v1`, the Blockfrost subset under `/api/v0`, metrics and the dashboard.
+//! The HTTP API: `/v1`, the Blockfrost subset under `/api/v0`, Ogmios, a subset of Kupo,
+//! metrics and the dashboard.
 //!
 //! The state machine publishes immutable views to [`ApiState`]. Queries read those views and the
 //! store on blocking threads, so they never delay consensus. Only a [`Submission`] travels back,
@@ -24,8 +25,10 @@ mod events;
 mod feed_filter;
 mod genesis_outputs;
 mod history;
+mod kupo;
 mod limits;
 mod listing_order;
+mod ogmios;
 mod openapi;
 mod origin;
 mod outputs;
@@ -50,6 +53,7 @@ mod testing;
 mod transaction_status;
 mod v1;
 mod wallet_readiness;
+mod websocket;
 
 pub use config::{ApiConfig, ApiToken, IpNetwork, RateLimit, Secret};
 pub use error::ApiError;

@@ -20,7 +20,7 @@ use super::quota::{
     attach_reservation,
 };
 
-const MAX_REQUEST_BYTES: usize = 4 << 20;
+pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// A request body is metered in units of this size.
 const BUFFER_UNIT_BYTES: usize = 16 << 10;
 /// A request body must arrive within this time, plus its size at [`MIN_UPLOAD_BYTES_PER_S`].
@@ -50,7 +50,7 @@ async fn wait_for_quota(quota: &ClientQuota, kind: BodyKind, deadline: Instant) 
     Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, message).with_retry_after(BUFFER_TIMEOUT))
 }
 
-async fn acquire_quota(
+pub async fn acquire_quota(
     quota: &ClientQuota,
     kind: BodyKind,
     byte_count: usize,

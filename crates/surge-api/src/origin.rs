@@ -7,8 +7,12 @@ use axum::http::{HeaderMap, Uri, uri::Authority};
 /// The routes that a page on another origin may read. The others describe the node itself.
 const PUBLIC_PREFIXES: &[&str] = &[
     "/api/",
+    "/datums/",
+    "/health",
+    "/matches/",
     "/openapi.json",
     "/ready/wallets",
+    "/scripts/",
     "/v1/accounts",
     "/v1/addresses",
     "/v1/blocks",
@@ -27,9 +31,11 @@ const PUBLIC_PREFIXES: &[&str] = &[
 const PRIVATE_DOMAINS: [&str; 4] = [".localhost", ".local", ".internal", ".home.arpa"];
 
 pub fn is_public_route(path: &str) -> bool {
-    PUBLIC_PREFIXES
-        .iter()
-        .any(|prefix| path.starts_with(prefix))
+    // Ogmios is at the root.
+    path == "/"
+        || PUBLIC_PREFIXES
+            .iter()
+            .any(|prefix| path.starts_with(prefix))
 }
 
 /// Returns `None` if the header is absent, and an empty string if it is not ASCII.

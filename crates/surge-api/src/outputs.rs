@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
+use axum::http::StatusCode;
 use surge_consensus::{AppliedBlock, BlockHash};
 use surge_ledger::{AssetId, Credential, EncodedOutput, Output, OutputKey, OutputReference};
 use surge_protocol::mempool::PendingView;
 
 use super::ApiState;
 use super::chain::{BlockSelector, Chain};
-use super::error::ApiResult;
+use super::error::{ApiError, ApiResult};
 use super::listing_order::{Listing, ListingOrder};
 use super::paging::Paging;
+
+/// Most memory for the outputs of one unpaged response: about 300,000 plain ones.
+const MAX_UNPAGED_BYTES: usize = 32 << 20;
 
 /// The state whose outputs a list has.
 #[derive(Clone, Copy)]
@@ -28,9 +32,32 @@ pub struct ListedOutput {
 
 /// Iterates over the outputs with `key` that are unspent after `block`. A backfill changes the order.
 pub fn iter_unspent(block: &AppliedBlock, key: &OutputKey) -> impl Iterator<Item = Output> {
+    iter_unspent_entries(block, key).map(|(_, output)| output)
+}
+
+/// Like [`iter_unspent`], with the references.
+pub fn iter_unspent_entries(
+    block: &AppliedBlock,
+    key: &OutputKey,
+) -> impl Iterator<Item = (OutputReference, Output)> {
     let references = block.ledger.iter_references(key, false);
     let get_output = block.ledger.create_output_lookup();
-    references.filter_map(move |reference| get_output(&reference))
+    references.filter_map(move |reference| Some((reference, get_output(&reference)?)))
+}
+
+/// Collects `outputs` for an interface without pages. Fails with 413 beyond [`MAX_UNPAGED_BYTES`].
+pub fn collect_unpaged(
+    outputs: impl Iterator<Item = (OutputReference, Output)>,
+) -> ApiResult<Vec<(OutputReference, Output)>> {
+    let mut byte_count = 0;
+    let check_size = |entry: (OutputReference, Output)| {
+        byte_count += size_of_val(&entry) + entry.1.bytes().len();
+        (byte_count <= MAX_UNPAGED_BYTES).then_some(entry).ok_or_else(|| {
+            let message = format!("the outputs have more than {MAX_UNPAGED_BYTES} bytes; narrow the query, or read the pages of /v1/addresses/{{address}}/utxos");
+            ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message)
+        })
+    };
+    outputs.map(check_size).collect()
 }
 
 /// Returns one page of the outputs that have `key`, and that hold `asset` if it is given, with the

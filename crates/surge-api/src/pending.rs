@@ -4,8 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use surge_ledger::{TransactionId, VerifiedTransaction};
 use surge_protocol::ChainView;
 use surge_protocol::mempool::{PendingChange, PendingQuery, PendingView};
+use tokio::sync::watch;
 
 use super::ApiState;
 use super::pending_feed::PendingSubscriptions;
@@ -20,12 +22,35 @@ pub struct PendingTransactions {
     /// Changes that arrived while `view` was locked, which the state machine must not wait for.
     unapplied: Mutex<Vec<PendingChange>>,
     latencies_ms: Mutex<VecDeque<u32>>,
+    changes: watch::Sender<()>,
     pub subscriptions: PendingSubscriptions,
 }
 
 impl ApiState {
     pub(super) fn begin_pending_query<'a>(&self, view: &'a PendingView) -> PendingQuery<'a> {
         view.begin_query(&self.config, self.get_current_slot())
+    }
+
+    /// Lists the transactions of the live branch, and then the listed ones. The node can lack the
+    /// bytes of the former, which then match only if `is_match` accepts `None`.
+    pub(super) fn list_pending<'a>(
+        &self,
+        view: &'a PendingView,
+        is_match: impl Fn(Option<&VerifiedTransaction>) -> bool,
+    ) -> Vec<(TransactionId, Option<&'a VerifiedTransaction>)> {
+        let selected = (view.branch().endorser_blocks.iter())
+            .flat_map(|(_, eb)| eb.diff.transaction_ids())
+            .map(|id| (*id, view.get_transaction(*id).map(Arc::as_ref)))
+            .filter(|(_, transaction)| is_match(*transaction));
+        let listed =
+            (self.begin_pending_query(view)).list_transactions(|found| is_match(Some(found)));
+        selected
+            .chain(
+                listed
+                    .into_iter()
+                    .map(|found| (found.id(), Some(found.as_ref()))),
+            )
+            .collect()
     }
 }
 
@@ -35,6 +60,7 @@ impl PendingTransactions {
             view: Mutex::new(PendingView::new(chain).into()),
             unapplied: Mutex::default(),
             latencies_ms: Mutex::default(),
+            changes: watch::Sender::default(),
             subscriptions: PendingSubscriptions::default(),
         }
     }
@@ -50,6 +76,11 @@ impl PendingTransactions {
             self.update_view(&mut view);
         }
         self.subscriptions.notify_change();
+        self.changes.send_replace(());
+    }
+
+    pub fn watch_changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
     }
 
     /// Returns a snapshot with every change so far. Holding it delays nobody.

@@ -69,6 +69,16 @@ impl RateLimiter {
         })
     }
 
+    /// Takes one token, or returns the time until the bucket has one.
+    pub fn try_take_token(&self, client: ClientId, now: Instant) -> Result<(), Duration> {
+        self.update_buckets(client, now, |buckets| {
+            match self.take_tokens(&mut buckets.requests, 1, now) {
+                true => Ok(()),
+                false => Err(self.get_delay(buckets.requests, 1, now)),
+            }
+        })
+    }
+
     /// Permits reading the body of a batch, whose cost is unknown until then.
     pub fn admit_upload(&self, client: ClientId, now: Instant) -> ApiResult<()> {
         self.update_buckets(client, now, |buckets| {

@@ -22,7 +22,7 @@ use super::openapi::{Document, QueryParameters, add_error_responses, check_query
 use super::origin::is_public_route;
 use super::quota::ClientQuotas;
 use super::submit::Submitter;
-use super::{ApiState, blockfrost, dashboard, v1, wallet_readiness};
+use super::{ApiState, blockfrost, dashboard, kupo, ogmios, v1, wallet_readiness};
 
 /// What a handler can extract with `State`.
 #[derive(Clone, FromRef)]
@@ -41,7 +41,9 @@ pub fn create_router(
 ) -> Router {
     let api = OpenApiRouter::with_openapi(Document::openapi())
         .merge(v1::create_router())
-        .merge(blockfrost::create_router());
+        .merge(blockfrost::create_router())
+        .merge(kupo::create_router())
+        .routes(routes!(ogmios::call_method));
     let parameters = Arc::new(QueryParameters::new(api.get_openapi()));
     // A `route_layer` applies to the routes above it, so no client's load delays a health check.
     let (router, mut document) = api
@@ -97,10 +99,12 @@ fn create_cors_layer() -> CorsLayer {
         .max_age(Duration::from_hours(1))
 }
 
-/// Answers 200 while the process runs.
+/// Answers 200 while the process runs, with the fields of Ogmios's health check.
 #[utoipa::path(get, path = "/health", tag = "operations", responses((status = 200, body = Object)))]
-async fn get_health() -> Json<Value> {
-    Json(json!({"is_healthy": true}))
+async fn get_health(State(state): SharedState) -> Json<Value> {
+    let mut health = ogmios::describe_health(&state);
+    health["is_healthy"] = true.into();
+    Json(health)
 }
 
 /// Answers 200 while the node is synced and its store is readable, and 503 otherwise.

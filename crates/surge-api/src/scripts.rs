@@ -6,7 +6,8 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use surge_crypto::{Hash28, Hash32};
 use surge_ledger::{
-    Datum, Language, MAX_TRANSACTION_BYTES, Output, OutputKey, Script, VerifiedTransaction,
+    Datum, Language, LedgerState, MAX_TRANSACTION_BYTES, Output, OutputKey, OutputReference,
+    Script, TransactionId, VerifiedTransaction,
 };
 use surge_protocol::TransactionLocation;
 
@@ -67,7 +68,33 @@ pub fn find_script(chain: &Chain, client: &Client, hash: Hash28) -> ApiResult<Ow
 }
 
 pub fn find_datum(chain: &Chain, client: &Client, hash: Hash32) -> ApiResult<Bytes> {
-    let extract = |outputs: &[Output], transaction: Option<&VerifiedTransaction>| {
+    search_transactions(
+        chain,
+        client,
+        Term::Datum(hash),
+        create_datum_extractor(hash),
+    )?
+    .ok_or_else(|| ApiError::not_found(format!("no transaction contains datum {hash}")))
+}
+
+/// Like [`find_datum`], without the costly search of the pending transactions.
+pub fn find_included_datum(
+    chain: &Chain,
+    client: &Client,
+    hash: Hash32,
+) -> ApiResult<Option<Bytes>> {
+    search_history(
+        chain,
+        client,
+        &Term::Datum(hash),
+        create_datum_extractor(hash),
+    )
+}
+
+fn create_datum_extractor(
+    hash: Hash32,
+) -> impl Fn(&[Output], Option<&VerifiedTransaction>) -> Option<Bytes> {
+    move |outputs, transaction| {
         let witnesses = transaction
             .into_iter()
             .flat_map(|found| found.decode_contents().datums);
@@ -75,9 +102,34 @@ pub fn find_datum(chain: &Chain, client: &Client, hash: Hash32) -> ApiResult<Byt
         datums
             .find(|datum| Hash32::digest(datum) == hash)
             .map(Bytes::copy_from_slice)
-    };
-    search_transactions(chain, client, Term::Datum(hash), extract)?
-        .ok_or_else(|| ApiError::not_found(format!("no transaction contains datum {hash}")))
+    }
+}
+
+/// Searches the chain. See [`search_transactions`].
+fn search_history<T>(
+    chain: &Chain,
+    client: &Client,
+    term: &Term,
+    extract: impl Fn(&[Output], Option<&VerifiedTransaction>) -> Option<T>,
+) -> ApiResult<Option<T>> {
+    let (history, mut result) = (chain.request_history(client)?, Ok(None));
+    let deadline = Instant::now() + SEARCH_TIMEOUT;
+    for location in history.iter_newest_first(term) {
+        let location = location?;
+        match chain.get_transaction_at(location) {
+            Err(error) if error.status == StatusCode::GONE => result = Err(error),
+            transaction => {
+                return transaction.map(|found| extract(&found.decode_outputs(), Some(&found)));
+            }
+        }
+        if let Some(value) = extract(&list_stored_outputs(chain, location)?, None) {
+            return Ok(Some(value));
+        }
+        if Instant::now() > deadline {
+            break;
+        }
+    }
+    result
 }
 
 /// Searches the chain and then the pending transactions. A hash has one preimage, wherever it is found.
@@ -90,24 +142,7 @@ fn search_transactions<T>(
 ) -> ApiResult<Option<T>> {
     let search_transaction =
         |found: &VerifiedTransaction| extract(&found.decode_outputs(), Some(found));
-    let search_chain = |chain: &Chain| {
-        let (history, mut result) = (chain.request_history(client)?, Ok(None));
-        let deadline = Instant::now() + SEARCH_TIMEOUT;
-        for location in history.iter_newest_first(&term) {
-            let location = location?;
-            match chain.get_transaction_at(location) {
-                Err(error) if error.status == StatusCode::GONE => result = Err(error),
-                transaction => return Ok(search_transaction(&*transaction?)),
-            }
-            if let Some(value) = extract(&list_stored_outputs(chain, location)?, None) {
-                return Ok(Some(value));
-            }
-            if Instant::now() > deadline {
-                break;
-            }
-        }
-        result
-    };
+    let search_chain = |chain: &Chain| search_history(chain, client, &term, &extract);
     let result = search_chain(chain);
     if let Ok(Some(_)) = result {
         return result;
@@ -126,12 +161,20 @@ fn search_transactions<T>(
     }
 }
 
+/// Iterates over the unspent outputs of transaction `id`, without its bytes.
+pub fn iter_unspent_outputs(
+    ledger: &LedgerState,
+    id: TransactionId,
+) -> impl Iterator<Item = (OutputReference, Output)> {
+    let get_output = ledger.create_output_lookup();
+    let references = (0..MAX_OUTPUT_COUNT).map(move |index| id.get_output_reference(index));
+    references.filter_map(move |reference| Some((reference, get_output(&reference)?)))
+}
+
 /// Returns the outputs of a pruned transaction that are unspent, or that a retained block spends.
 fn list_stored_outputs(chain: &Chain, location: TransactionLocation) -> ApiResult<Vec<Output>> {
     let id = chain.get_transaction_id(location)?;
-    let get_output = chain.view.confirmed.ledger.create_output_lookup();
-    let unspent =
-        (0..MAX_OUTPUT_COUNT).filter_map(|index| get_output(&id.get_output_reference(index)));
+    let unspent = iter_unspent_outputs(&chain.view.confirmed.ledger, id).map(|(_, output)| output);
     let (mut outputs, min_height) = (
         Vec::from_iter(unspent),
         chain.store.get_pruned_height()? + 1,

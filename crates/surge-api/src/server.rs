@@ -2,11 +2,11 @@
 
 use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
 
-use axum::{Router, body::Body, extract::Request, response::Response};
+use axum::response::{IntoResponse, Response};
+use axum::{Router, body::Body, extract::Request};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::RwLock;
 use tokio::net::{TcpListener, TcpStream};
@@ -14,11 +14,13 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::access::AccessControl;
+use super::access::{AccessControl, Client, run_authorized};
 use super::base_url::extract_options;
 use super::connections::{Connection, ConnectionTable, MAX_CLOSING_COUNT};
+use super::ogmios::{self, Caller};
 use super::quota::ClientQuotas;
 use super::submit::{SubmissionFastPath, Submitter};
+use super::websocket::{WebSocketContext, accept_websocket, is_upgrade};
 use super::{ApiConfig, ApiState, history, outputs, pending_feed, routes};
 
 /// Most open connections. One with an unanswered request takes 27 kB.
@@ -61,6 +63,8 @@ pub async fn serve(
             access.clone(),
             quotas.clone(),
         )),
+        state: state.clone(),
+        is_stopping: watch::Sender::default(),
         fast_path: SubmissionFastPath {
             submitter,
             access: access.clone(),
@@ -83,13 +87,13 @@ pub async fn serve(
         }
     });
 
-    let connections = GracefulShutdown::new();
     tokio::select! {
-        () = accept_connections(listener, handler, connection_limit as usize, &connections) => {}
+        () = accept_connections(listener, &handler, connection_limit as usize) => {}
         () = pin!(shutdown) => {}
     }
     state.view.send_modify(|view| view.is_stopping = true);
-    if timeout(SHUTDOWN_TIMEOUT, connections.shutdown())
+    handler.is_stopping.send_replace(true);
+    if timeout(SHUTDOWN_TIMEOUT, handler.is_stopping.closed())
         .await
         .is_err()
     {
@@ -101,32 +105,55 @@ pub async fn serve(
 struct RequestHandler {
     router: TowerToHyperService<Router>,
     fast_path: SubmissionFastPath,
+    state: Arc<ApiState>,
+    /// Each connection has a receiver until it ends.
+    is_stopping: watch::Sender<bool>,
 }
 
 impl RequestHandler {
     async fn handle_request(&self, request: Request) -> Result<Response, Infallible> {
-        match SubmissionFastPath::accepts_request(&request) {
-            true => Ok(self.fast_path.handle_request(request).await),
-            false => self.router.call(request).await,
+        if SubmissionFastPath::accepts_request(&request) {
+            Ok(self.fast_path.handle_request(request).await)
+        } else if request.uri().path() == "/" && is_upgrade(&request) {
+            let accept_socket = async |client, request| self.accept_ogmios_socket(client, request);
+            Ok(run_authorized(&self.fast_path.access, request, accept_socket).await)
+        } else {
+            self.router.call(request).await
         }
+    }
+
+    fn accept_ogmios_socket(&self, client: Client, request: Request) -> Response {
+        let caller = Caller {
+            state: self.state.clone(),
+            submitter: self.fast_path.submitter.clone(),
+            quota: self.fast_path.quotas.get_quota(client.id),
+            client: client.clone(),
+        };
+        let context = WebSocketContext {
+            access: self.fast_path.access.clone(),
+            client,
+            quota: caller.quota.clone(),
+            is_stopping: self.is_stopping.subscribe(),
+        };
+        let serve_socket = |reader, writer| ogmios::serve_socket(caller, reader, writer);
+        accept_websocket(request, context, serve_socket).into_response()
     }
 }
 
 async fn accept_connections(
     listener: TcpListener,
-    handler: Arc<RequestHandler>,
+    handler: &Arc<RequestHandler>,
     connection_limit: usize,
-    connections: &GracefulShutdown,
 ) {
     let table = ConnectionTable::new(connection_limit);
     loop {
         match listener.accept().await {
             Ok((stream, address)) => {
                 let connection = table.insert(address.ip()).await;
-                let (handler, watcher) = (handler.clone(), connections.watcher());
+                let (handler, is_stopping) = (handler.clone(), handler.is_stopping.subscribe());
                 tokio::spawn(async move {
                     if let Err(error) =
-                        serve_connection(stream, connection, &handler, watcher).await
+                        serve_connection(stream, connection, &handler, is_stopping).await
                     {
                         tracing::debug!(%address, %error, "API connection failed");
                     }
@@ -144,7 +171,7 @@ async fn serve_connection(
     stream: TcpStream,
     connection: Arc<Connection>,
     handler: &RequestHandler,
-    watcher: Watcher,
+    mut is_stopping: watch::Receiver<bool>,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     rustix::net::sockopt::set_tcp_user_timeout(&stream, WRITE_TIMEOUT_MS)?;
@@ -156,9 +183,19 @@ async fn serve_connection(
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), service);
+        .serve_connection(TokioIo::new(stream), service)
+        .with_upgrades();
+    let serve_until_stopped = async {
+        let mut requests = pin!(requests);
+        tokio::select! {
+            result = &mut requests => return result,
+            _ = is_stopping.wait_for(|is_stopping| *is_stopping) => {}
+        }
+        requests.as_mut().graceful_shutdown();
+        requests.await
+    };
     tokio::select! {
-        result = watcher.watch(requests) => result.map_err(io::Error::other),
+        result = serve_until_stopped => result.map_err(io::Error::other),
         () = connection.wait_for_eviction() => Err(io::Error::other("evicted from the full connection table")),
     }
 }

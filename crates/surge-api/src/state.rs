@@ -62,6 +62,7 @@ impl QueryClass {
 /// The state that all requests share.
 pub struct ApiState {
     pub(super) config: Arc<ChainConfig>,
+    pub(super) start_time: Timestamp,
     pub(super) genesis: GenesisOutputs,
     pub(super) database: Arc<Database>,
     pub(super) submissions: mpsc::Sender<Submission>,
@@ -101,6 +102,7 @@ impl ApiState {
 
         Arc::new(Self {
             config,
+            start_time: get_time(),
             genesis: GenesisOutputs::new(&genesis.ledger),
             output_order: OutputOrder::default(),
             database,

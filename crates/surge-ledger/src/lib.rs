@@ -56,6 +56,7 @@ pub use plutus::{
     evaluate_transaction,
 };
 pub use protocol_version::ProtocolVersion;
+pub use rules::REFERENCE_SCRIPT_TIER_BYTES;
 pub use script::{NativeScript, Script, ScriptExpression};
 pub use stake::{
     AccountStatus, JOINT_ENDORSEMENT_LABEL, Margin, POOL_METADATA_LABEL, ParameterProposal,

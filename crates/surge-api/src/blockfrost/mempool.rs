@@ -39,18 +39,9 @@ fn list_pending(chain: &Chain, key: Option<&OutputKey>, paging: Paging) -> ApiRe
                 .any(|output| key.matches_output(&output))
         })
     };
-    let selected = (view.branch().endorser_blocks.iter())
-        .flat_map(|(_, eb)| eb.diff.transaction_ids())
-        .filter(|id| {
-            key.is_none()
-                || view
-                    .get_transaction(**id)
-                    .is_some_and(|found| is_match(found))
-        });
-    let mut ids = Vec::from_iter(selected.copied());
-    let listed = (chain.state.begin_pending_query(&view)).list_transactions(is_match);
-    ids.extend(listed.iter().map(|transaction| transaction.id()));
-    let page = paging.select_page(ids.into_iter());
+    let pending =
+        (chain.state).list_pending(&view, |found| key.is_none() || found.is_some_and(is_match));
+    let page = paging.select_page(pending.into_iter().map(|(id, _)| id));
     Ok(Vec::from_iter(page.iter().map(|id| json!({"tx_hash": id}))))
 }
 

@@ -19,6 +19,7 @@ mod transactions;
 
 pub use blocks::BlockTotals;
 pub use cip25::MintMetadata;
+pub use format::encode_bech32;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::routes::RouterState;

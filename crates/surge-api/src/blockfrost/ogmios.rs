@@ -5,14 +5,13 @@ use itertools::Itertools;
 use serde::Deserialize;
 use serde_json::json;
 use surge_crypto::codec;
-use surge_ledger::{
-    ExUnits, Language, RedeemerPointer, RedeemerTag, ScriptExpression, TransactionId,
-};
+use surge_ledger::{Language, ScriptExpression, TransactionId};
 use utoipa::IntoParams;
 
 use crate::chain::Chain;
 use crate::error::{ApiError, ApiResult};
 use crate::evaluation::{AdditionalOutput, Evaluation, evaluate_scripts};
+use crate::ogmios::describe_budgets;
 use crate::scripts::OwnedScript;
 use crate::types::HexBytes;
 
@@ -152,25 +151,11 @@ impl ResponseFormat {
             (Version::V5, Err(error)) => {
                 wrap_v5("EvaluationFailure", json!({"message": error.to_string()}))
             }
-            (Version::V6, Ok(redeemers)) => {
-                wrap_v6("result", redeemers.iter().map(describe_v6_budget).collect())
-            }
+            (Version::V6, Ok(redeemers)) => wrap_v6("result", describe_budgets(&redeemers)),
             (Version::V6, Err(error)) => wrap_v6(
                 "error",
                 json!({"code": EXECUTION_FAILURE_CODE, "message": error.to_string()}),
             ),
         }
     }
-}
-
-fn describe_v6_budget((pointer, units): &(RedeemerPointer, ExUnits)) -> serde_json::Value {
-    let purpose = match pointer.tag {
-        RedeemerTag::Certificate => "publish".into(),
-        RedeemerTag::Withdrawal => "withdraw".into(),
-        tag => tag.to_string(),
-    };
-    json!({
-        "validator": {"purpose": purpose, "index": pointer.index},
-        "budget": {"memory": units.memory, "cpu": units.steps},
-    })
 }

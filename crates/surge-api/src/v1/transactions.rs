@@ -5,7 +5,7 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use surge_ledger::compute_transaction_id;
 
-use crate::access::Client;
+use crate::access::{Client, count_lookup_requests};
 use crate::chain::Chain;
 use crate::error::{ApiError, ApiResult, check_count};
 use crate::paths::TransactionPath;
@@ -13,8 +13,8 @@ use crate::routes::SharedState;
 use crate::state::QueryClass;
 use crate::submit::Submitter;
 use crate::types::{
-    MAX_STATUS_BATCH_COUNT, MAX_SUBMIT_BATCH_COUNT, StatusBatchRequest, SubmitBatchRequest,
-    SubmitOutcome, TransactionReport, TransactionStatus,
+    MAX_SUBMIT_BATCH_COUNT, StatusBatchRequest, SubmitBatchRequest, SubmitOutcome,
+    TransactionReport, TransactionStatus,
 };
 
 /// Submits up to 1,000 transactions in order. Each is admitted or refused by itself.
@@ -83,14 +83,10 @@ pub async fn get_batch_status(
     Extension(client): Extension<Client>,
     Json(request): Json<StatusBatchRequest>,
 ) -> ApiResult<Response> {
-    /// Ids that count as one request toward the rate limit.
-    const IDS_PER_REQUEST: usize = 100;
-    check_count(
+    client.charge_batch(count_lookup_requests(
         "the number of ids",
         request.ids.len(),
-        MAX_STATUS_BATCH_COUNT,
-    )?;
-    client.charge_batch(request.ids.len().div_ceil(IDS_PER_REQUEST))?;
+    )?)?;
     let query = move |chain: &Chain| chain.report_transactions(&request.ids);
     state.query_json(QueryClass::Bulk, query).await
 }

@@ -13,7 +13,7 @@ impl Fixture {
     }
 
     /// Returns `count` transactions, each with two outputs of [`ASSET_COUNT`] assets.
-    fn create_token_mints(&self, count: usize) -> Vec<Transaction> {
+    pub fn create_token_mints(&self, count: usize) -> Vec<Transaction> {
         let policy = self.create_policy();
         let assets = (0..ASSET_COUNT as u16).map(|number| AssetId {
             policy: policy.hash(),

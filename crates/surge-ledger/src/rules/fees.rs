@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// The price of reference scripts rises by a factor of 6/5 after each tier of this size.
-const REFERENCE_SCRIPT_TIER_BYTES: u64 = 25_600;
+pub const REFERENCE_SCRIPT_TIER_BYTES: u64 = 25_600;
 
 impl LedgerParameters {
     /// Returns the minimum fee of a transaction whose encoding has `size` bytes and whose spent and

@@ -10,6 +10,8 @@ mod outputs;
 mod validity_interval;
 mod witnesses;
 
+pub use fees::REFERENCE_SCRIPT_TIER_BYTES;
+
 use std::collections::BTreeMap;
 
 use surge_crypto::Hash28;

@@ -1,0 +1,183 @@
+//! Orders the requests of one WebSocket.
+//!
+//! As in Ogmios, each of the four mini-protocols answers its requests in order, and none waits for
+//! another: a `nextBlock` at the tip delays no query. A client that does not read holds one
+//! response of each.
+
+use std::sync::Arc;
+
+use itertools::Either;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use super::rpc::{Method, Request, RpcResult};
+use super::session::{Caller, Session};
+use super::submission::submit_transactions;
+use crate::chunked_text::ChunkedText;
+use crate::quota::{BodyKind, ClientQuota, Reservation, UNMETERED_BODY_BYTES};
+use crate::state::QueryClass;
+use crate::types::MAX_SUBMIT_BATCH_COUNT;
+use crate::websocket::{Closure, MessageReader, MessageWriter};
+
+/// Most waiting requests of one mini-protocol. Beyond it, the node stops reading the socket.
+const QUEUE_LENGTH: usize = 4_096;
+/// A connection's waiting requests count against its client's quota only beyond this size, so
+/// that it can always send one transaction.
+const UNMETERED_QUEUE_BYTES: usize = 3 * UNMETERED_BODY_BYTES;
+
+/// The request, and its share of memory.
+type QueuedRequest = (Request, Either<OwnedSemaphorePermit, Reservation>);
+
+#[derive(Clone, Copy)]
+enum MiniProtocol {
+    ChainSync,
+    Submission,
+    Mempool,
+    StateQuery,
+}
+
+impl MiniProtocol {
+    fn for_request(request: &Request) -> Self {
+        use Method::*;
+        match request.method {
+            Ok(FindIntersection | NextBlock) => Self::ChainSync,
+            Ok(SubmitTransaction | EvaluateTransaction) => Self::Submission,
+            Ok(
+                AcquireMempool | NextTransaction | HasTransaction | SizeOfMempool | ReleaseMempool,
+            ) => Self::Mempool,
+            _ => Self::StateQuery,
+        }
+    }
+}
+
+pub async fn serve_socket(caller: Caller, reader: MessageReader, writer: MessageWriter) -> Closure {
+    let (queues, workers): (Vec<_>, Vec<_>) = (0..=MiniProtocol::StateQuery as usize)
+        .map(|_| {
+            let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
+            let worker = Worker {
+                session: Session::new(caller.clone()),
+                writer: writer.clone(),
+            };
+            (sender, Box::pin(worker.serve_queue(receiver)))
+        })
+        .unzip();
+    tokio::select! {
+        Err(closure) = read_requests(reader, &caller.quota, &queues) => closure,
+        (Err(closure), ..) = futures_util::future::select_all(workers) => closure,
+    }
+}
+
+enum Never {}
+
+async fn read_requests(
+    mut reader: MessageReader,
+    quota: &ClientQuota,
+    queues: &[mpsc::Sender<QueuedRequest>],
+) -> Result<Never, Closure> {
+    let allowance = Arc::new(Semaphore::new(UNMETERED_QUEUE_BYTES));
+    loop {
+        let message = reader.read_message().await?;
+        let request = Request::parse(&message);
+        let byte_count = request.count_bytes(message.len());
+        drop(message);
+        let memory = reserve_memory(&allowance, quota, byte_count).await;
+        let queue = &queues[MiniProtocol::for_request(&request) as usize];
+        // A worker ends only together with the connection.
+        drop(queue.send((request, memory)).await);
+    }
+}
+
+async fn reserve_memory(
+    allowance: &Arc<Semaphore>,
+    quota: &ClientQuota,
+    byte_count: usize,
+) -> Either<OwnedSemaphorePermit, Reservation> {
+    let permit_count = byte_count as u32;
+    loop {
+        if let Ok(permit) = allowance.clone().try_acquire_many_owned(permit_count) {
+            return Either::Left(permit);
+        }
+        if let Some(reservation) = quota.try_reserve(BodyKind::Request, byte_count) {
+            return Either::Right(reservation);
+        }
+        tokio::select! {
+            Ok(permit) = allowance.clone().acquire_many_owned(permit_count) => {
+                return Either::Left(permit);
+            }
+            () = quota.wait_for_capacity(BodyKind::Request) => {}
+        }
+    }
+}
+
+/// Answers the requests of one mini-protocol.
+struct Worker {
+    session: Session,
+    writer: MessageWriter,
+}
+
+impl Worker {
+    async fn serve_queue(
+        mut self,
+        mut queue: mpsc::Receiver<QueuedRequest>,
+    ) -> Result<Never, Closure> {
+        let is_submission =
+            |(request, _): &QueuedRequest| request.has_method(Method::SubmitTransaction);
+        loop {
+            let mut requests = Vec::new();
+            if queue.recv_many(&mut requests, MAX_SUBMIT_BATCH_COUNT).await == 0 {
+                return Err(Closure::from_failure("the connection has ended"));
+            }
+            let mut requests = requests.into_iter().peekable();
+            while let Some(first) = requests.next() {
+                if !is_submission(&first) {
+                    self.answer_request(&first.0).await?;
+                    continue;
+                }
+                // Pipelined submissions keep their order, and share one write to the disk.
+                let mut batch = vec![first];
+                batch.extend(std::iter::from_fn(|| requests.next_if(is_submission)));
+                let batch = Vec::from_iter(batch.iter().map(|(request, _)| request));
+                let results = submit_transactions(&self.session.caller, &batch).await;
+                for (request, result) in batch.iter().zip(results) {
+                    self.send_response(request.create_response(result), None)
+                        .await?;
+                }
+            }
+        }
+    }
+
+    /// A response that waited for quota would hold its memory, so the request is repeated instead.
+    async fn answer_request(&mut self, request: &Request) -> Result<(), Closure> {
+        loop {
+            let position = self.session.position;
+            let result = self.session.handle_request(request).await;
+            let closure = get_closure(request, &result);
+            let text = request.create_response(result);
+            let quota = &self.session.caller.quota;
+            let Ok(reservation) = text.try_reserve(quota) else {
+                drop(text);
+                self.session.position = position;
+                quota.wait_for_capacity(BodyKind::Response).await;
+                continue;
+            };
+            self.send_response(text, reservation).await?;
+            return closure.map_or(Ok(()), Err);
+        }
+    }
+
+    async fn send_response(
+        &self,
+        text: ChunkedText,
+        reservation: Option<Reservation>,
+    ) -> Result<(), Closure> {
+        let quota = self.session.caller.quota.clone();
+        (self.writer)
+            .send_text(text.into_stream(quota, QueryClass::Feed, reservation))
+            .await
+    }
+}
+
+/// Ogmios defines no error of `nextBlock`, so its clients ignore one and would wait forever.
+fn get_closure(request: &Request, result: &RpcResult) -> Option<Closure> {
+    let error = result.as_ref().err()?;
+    (request.has_method(Method::NextBlock)).then(|| Closure::from_failure(&error.message))
+}

@@ -1,0 +1,267 @@
+//! WebSockets under the API's limits: they stay in the connection table, their buffers count
+//! against their client's quota, and they end with their client's access.
+
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::header;
+use axum::response::Response;
+use bytes::Bytes;
+use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{FutureExt, SinkExt, Stream, StreamExt, TryStreamExt};
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
+use parking_lot::RwLock;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{sleep, timeout};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
+use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
+use tokio_tungstenite::tungstenite::{Error, Message};
+
+use super::access::{AccessControl, Client, wait_for_revocation};
+use super::connections::Connection;
+use super::error::{ApiError, ApiResult};
+use super::limits::MAX_REQUEST_BYTES;
+use super::quota::{BodyKind, ClientQuota, Reservation, UNMETERED_BODY_BYTES};
+
+const READ_BUFFER_BYTES: usize = 4 << 10;
+/// A message up to this size, such as one transaction in hexadecimal, needs no quota.
+const UNMETERED_MESSAGE_BYTES: usize = 2 * UNMETERED_BODY_BYTES + 2 * READ_BUFFER_BYTES;
+/// The header and the mask of a client's control frame.
+const CONTROL_HEADER_BYTES: usize = 6;
+/// Shorter than the idle timeouts of common proxies. A ping also detects a dead client.
+const PING_INTERVAL: Duration = Duration::from_secs(25);
+/// Time for which a close frame waits for a client that does not read.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CLOSE_REASON_BYTES: usize = 123;
+
+type Socket = WebSocketStream<MeteredStream>;
+
+/// Why a WebSocket ends.
+pub struct Closure(CloseFrame);
+
+impl Closure {
+    fn new(code: CloseCode, reason: &str) -> Self {
+        let reason = reason[..reason.floor_char_boundary(MAX_CLOSE_REASON_BYTES)].into();
+        Self(CloseFrame { code, reason })
+    }
+
+    pub fn from_failure(reason: &str) -> Self {
+        Self::new(CloseCode::Error, reason)
+    }
+}
+
+impl From<Error> for Closure {
+    fn from(error: Error) -> Self {
+        let code = match &error {
+            Error::Capacity(_) => CloseCode::Size,
+            Error::Utf8(_) => CloseCode::Invalid,
+            Error::Io(_) => CloseCode::Again,
+            _ => CloseCode::Protocol,
+        };
+        Self::new(code, &error.to_string())
+    }
+}
+
+/// What a WebSocket shares with the server.
+pub struct WebSocketContext {
+    pub access: Arc<RwLock<AccessControl>>,
+    pub client: Client,
+    pub quota: ClientQuota,
+    pub is_stopping: watch::Receiver<bool>,
+}
+
+pub fn is_upgrade(request: &Request) -> bool {
+    (request.headers().get(header::UPGRADE))
+        .is_some_and(|protocol| protocol.as_bytes().eq_ignore_ascii_case(b"websocket"))
+}
+
+/// Answers the handshake `request`, and runs `serve_socket` in a task of its own.
+pub fn accept_websocket<F: Future<Output = Closure> + Send>(
+    mut request: Request,
+    context: WebSocketContext,
+    serve_socket: impl FnOnce(MessageReader, MessageWriter) -> F + Send + 'static,
+) -> ApiResult<Response> {
+    let response = create_response_with_body(&request, Body::empty)
+        .map_err(|error| ApiError::bad_request(format!("invalid WebSocket handshake: {error}")))?;
+    let connection = (request.extensions_mut().remove::<Arc<Connection>>())
+        .expect("the server attaches the connection to every request");
+    let upgrade = hyper::upgrade::on(request);
+    tokio::spawn(async move {
+        if let Ok(stream) = upgrade.await {
+            run_socket(stream, connection, context, serve_socket).await;
+        }
+    });
+    Ok(response)
+}
+
+async fn run_socket<F: Future<Output = Closure>>(
+    stream: Upgraded,
+    connection: Arc<Connection>,
+    mut context: WebSocketContext,
+    serve_socket: impl FnOnce(MessageReader, MessageWriter) -> F,
+) {
+    let buffered_bytes = Arc::new(AtomicUsize::new(0));
+    let stream = MeteredStream {
+        stream: TokioIo::new(stream),
+        quota: context.quota,
+        buffered_bytes: buffered_bytes.clone(),
+        reservations: Vec::new(),
+    };
+    let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .write_buffer_size(0)
+        .max_frame_size(Some(MAX_REQUEST_BYTES))
+        .max_message_size(Some(MAX_REQUEST_BYTES));
+    let (sink, messages) = Socket::from_raw_socket(stream, Role::Server, Some(config))
+        .await
+        .split();
+    let writer = MessageWriter(Arc::new(Mutex::new(sink)));
+    let reader = MessageReader {
+        messages,
+        buffered_bytes,
+        connection: connection.clone(),
+        access: context.access.clone(),
+        client: context.client.clone(),
+    };
+    let closure = tokio::select! {
+        closure = serve_socket(reader, writer.clone()) => closure,
+        closure = writer.send_pings() => closure,
+        () = connection.wait_for_eviction() => {
+            Closure::new(CloseCode::Again, "evicted from the full connection table")
+        }
+        () = wait_for_revocation(context.access, context.client) => {
+            Closure::new(CloseCode::Policy, "a reload has revoked the client's access")
+        }
+        () = context.is_stopping.wait_for(|is_stopping| *is_stopping).map(drop) => Closure::new(CloseCode::Away, "the node is stopping"),
+    };
+    let mut sink = writer.0.lock().await;
+    let close_socket = async {
+        // After the client's close frame, this fails, and the flush sends the reply.
+        drop(sink.send(Message::Close(Some(closure.0))).await);
+        sink.flush().await
+    };
+    drop(timeout(CLOSE_TIMEOUT, close_socket).await);
+}
+
+pub struct MessageReader {
+    messages: SplitStream<Socket>,
+    buffered_bytes: Arc<AtomicUsize>,
+    connection: Arc<Connection>,
+    access: Arc<RwLock<AccessControl>>,
+    client: Client,
+}
+
+impl MessageReader {
+    /// Returns the next text or binary message. Each counts as a request, and waits for the
+    /// client's rate limit: clients pipeline their requests, and rarely repeat a refused one.
+    pub async fn read_message(&mut self) -> Result<Bytes, Closure> {
+        loop {
+            let message = match self.messages.try_next().await? {
+                None | Some(Message::Close(_)) => return Err(Closure::new(CloseCode::Normal, "")),
+                Some(message) => message,
+            };
+            self.connection.record_request(self.client.id);
+            self.access.read().refresh_client(&mut self.client);
+            self.client.wait_for_rate_limit().await;
+            if message.is_text() || message.is_binary() {
+                self.buffered_bytes.store(0, Ordering::Relaxed);
+                return Ok(message.into_data());
+            }
+            // A control frame can lie between the fragments of a message.
+            let byte_count = (self.buffered_bytes.load(Ordering::Relaxed))
+                .saturating_sub(CONTROL_HEADER_BYTES + message.len());
+            self.buffered_bytes.store(byte_count, Ordering::Relaxed);
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct MessageWriter(Arc<Mutex<SplitSink<Socket, Message>>>);
+
+impl MessageWriter {
+    /// Sends one text message with a frame for each of `fragments`, as fast as the client reads.
+    pub async fn send_text(
+        &self,
+        fragments: impl Stream<Item = Result<Bytes, axum::Error>>,
+    ) -> Result<(), Closure> {
+        let mut fragments =
+            pin!(fragments.map_err(|error| Closure::from_failure(&error.to_string())));
+        let mut sink = self.0.lock().await;
+        let (mut kind, mut next) = (Data::Text, fragments.try_next().await?);
+        while let Some(fragment) = next {
+            next = fragments.try_next().await?;
+            let frame = Frame::message(fragment, OpCode::Data(kind), next.is_none());
+            sink.send(Message::Frame(frame)).await?;
+            kind = Data::Continue;
+        }
+        Ok(())
+    }
+
+    async fn send_pings(&self) -> Closure {
+        loop {
+            sleep(PING_INTERVAL).await;
+            if let Err(error) = self.0.lock().await.send(Message::Ping(Bytes::new())).await {
+                return error.into();
+            }
+        }
+    }
+}
+
+/// Holds quota for the largest message so far, because the socket's buffer never shrinks.
+struct MeteredStream {
+    stream: TokioIo<Upgraded>,
+    quota: ClientQuota,
+    /// The bytes that have been read since the last whole message.
+    buffered_bytes: Arc<AtomicUsize>,
+    /// Each has [`UNMETERED_MESSAGE_BYTES`].
+    reservations: Vec<Reservation>,
+}
+
+impl AsyncRead for MeteredStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let previous_length = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let read_bytes = buffer.filled().len() - previous_length;
+        let byte_count = self.buffered_bytes.fetch_add(read_bytes, Ordering::Relaxed) + read_bytes;
+        while self.reservations.len() < byte_count / UNMETERED_MESSAGE_BYTES {
+            let reservation = (self.quota)
+                .try_reserve(BodyKind::Request, UNMETERED_MESSAGE_BYTES)
+                .ok_or_else(|| io::Error::other("too many large messages are in progress"))?;
+            self.reservations.push(reservation);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for MeteredStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
