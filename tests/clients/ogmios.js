@@ -56,7 +56,7 @@ assert.equal(Number(parameters.minFeeCoefficient), expectedParameters.min_fee_a)
 assert.deepEqual(parameters.plutusCostModels["plutus:v3"].map(Number), expectedParameters.cost_models_raw.PlutusV3);
 assert.equal((await ledger.networkStartTime()).getTime(), status.start_time_ms);
 assert.equal(Number((await ledger.eraSummaries()).at(-1).parameters.slotLength.milliseconds), status.slot_length_ms);
-await assert.rejects(ledger.utxo({ addresses: ["addr"] }), (response) => response.error.code === -32602);
+await assert.rejects(ledger.utxo({ addresses: ["addr"] }), { code: -32602 });
 
 const startPoint = await waitUntil(async () => {
   const tip = await ledger.networkTip();
