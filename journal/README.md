@@ -36,6 +36,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [clock](clock.md) | The protocol has one monotonic time, which ignores a clock step until peers confirm it. | Current |
 | [named-causes](named-causes.md) | A node's permissions are computed from its list of problems, so each refusal has a cause. | Current |
 | [readiness](readiness.md) | Checkpoint votes are the evidence of a majority, and the signing record holds the newest certificates. | Current |
+| [restart-statement](restart-statement.md) | Operators install a statement that 75% of stake has signed, and its hash replaces the genesis hash in later signatures. | Current; supersedes the reset of [bugs/](bugs) |
 | [withheld-checkpoints](withheld-checkpoints.md) | A nomination of bounded weight precedes justification, and a late certificate starts a cool-down. | Current |
 
 ## Mempool

@@ -5,7 +5,7 @@
 
 use std::{fmt, str::FromStr};
 
-use surge_consensus::{BlockHash, Height};
+use surge_consensus::{BlockHash, ChainConfig, Height};
 use surge_protocol::ChainView;
 
 use super::types::BlockPoint;
@@ -53,6 +53,8 @@ pub struct Cursor {
     hash: BlockHash,
     /// The client has requested no event about a lower block.
     min_height: Height,
+    /// The number of restart statements that the chain had for the client.
+    era_index: usize,
 }
 
 impl Cursor {
@@ -63,6 +65,31 @@ impl Cursor {
             height: confirmed.height,
             hash: confirmed.hash,
             min_height,
+            era_index: 0,
+        }
+    }
+
+    /// Marks a new cursor as one of the current era of `config`.
+    pub fn with_era(self, config: &ChainConfig) -> Self {
+        Self {
+            era_index: config.restarts().len(),
+            ..self
+        }
+    }
+
+    /// Moves a client's cursor to the current era. Fails if a restart has undone a block that the
+    /// client knows as confirmed, because no event can express that.
+    pub fn enter_era(self, config: &ChainConfig) -> Result<Self, String> {
+        match config.find_last_shared_block(self.era_index) {
+            _ if self.era_index > config.restarts().len() => {
+                Err("Last-Event-ID is from after a restart that this node has not installed".into())
+            }
+            Some(shared) if self.confirmed_height > shared.height => Err(format!(
+                "a restart of the chain has undone the confirmed blocks above height {}; discard them, and subscribe with from_height={} and without Last-Event-ID",
+                shared.height,
+                shared.height + 1
+            )),
+            _ => Ok(self.with_era(config)),
         }
     }
 
@@ -99,7 +126,10 @@ impl Cursor {
             .saturating_sub(1)
             .min(chain.view().confirmed.height);
         if self.height < last_omitted {
-            *self = Self::new(chain.get_point(last_omitted)?, self.min_height);
+            *self = Self {
+                era_index: self.era_index,
+                ..Self::new(chain.get_point(last_omitted)?, self.min_height)
+            };
         }
         loop {
             let previous_height = self.height;
@@ -176,6 +206,9 @@ impl fmt::Display for Cursor {
         if self.min_height.saturating_sub(1) > self.confirmed_height {
             write!(formatter, "-{}", self.min_height)?;
         }
+        if self.era_index > 0 {
+            write!(formatter, "@{}", self.era_index)?;
+        }
         Ok(())
     }
 }
@@ -184,16 +217,18 @@ impl FromStr for Cursor {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
+        let (position, era_index) = text.split_once('@').unwrap_or((text, "0"));
         let parse_parts = |mut parts: std::str::SplitN<'_, char>| {
             let cursor = Self {
                 confirmed_height: parts.next()?.parse().ok()?,
                 height: parts.next()?.parse().ok()?,
                 hash: parts.next()?.parse().ok()?,
                 min_height: parts.next().unwrap_or("0").parse().ok()?,
+                era_index: era_index.parse().ok()?,
             };
             (cursor.confirmed_height <= cursor.height).then_some(cursor)
         };
-        parse_parts(text.splitn(4, '-'))
+        parse_parts(position.splitn(4, '-'))
             .ok_or_else(|| format!("Last-Event-ID `{text}` is not the id of an event"))
     }
 }

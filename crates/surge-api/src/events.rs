@@ -224,12 +224,14 @@ pub async fn stream_events<F: EventFormat>(
 ) -> ApiResult<Response> {
     let last_id = headers.get("last-event-id").filter(|id| !id.is_empty());
     let resumed = last_id.map(|id| String::from_utf8_lossy(id.as_bytes()).parse::<Cursor>());
+    let resumed = resumed.map(|cursor| cursor?.enter_era(&state.config));
     let resumed = resumed.transpose().map_err(ApiError::bad_request)?;
     let find_start = move |state: &ApiState| {
         let chain = Chain::new(state, state.get_view())?;
         let previous_height = from_height.unwrap_or(Height::MAX).saturating_sub(1);
         let start = chain.get_point(previous_height.min(chain.view.confirmed.height))?;
-        let cursor = resumed.unwrap_or(Cursor::new(start, from_height.unwrap_or(0)));
+        let cursor =
+            resumed.unwrap_or(Cursor::new(start, from_height.unwrap_or(0)).with_era(&state.config));
         format.check_start(&chain, cursor)?;
         Ok((cursor, Arc::new(format)))
     };

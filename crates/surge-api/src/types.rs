@@ -64,6 +64,13 @@ pub struct NodeStatus {
     pub epoch: u64,
     #[schema(value_type = String)]
     pub genesis_hash: Hash32,
+    /// The hash of the newest restart statement, or else `genesis_hash`. Only nodes of one era connect.
+    #[schema(value_type = String)]
+    pub era_id: Option<Hash32>,
+    /// The statements of the chain's restarts, oldest first. Each can undo confirmed blocks above its `height`.
+    #[serde(default)]
+    #[schema(value_type = Vec<Object>)]
+    pub restarts: Vec<surge_consensus::RestartStatement>,
     #[schema(value_type = String)]
     pub chain_rule: ChainRule,
     /// Unix time of slot 0.

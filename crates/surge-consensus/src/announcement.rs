@@ -231,6 +231,6 @@ fn prepare_signature(
         FollowUpError::Anchor { actual, expected }
     );
     let slot = anchor.get_announcement_slot(config, announcement.index);
-    let digest = config.compute_signing_digest("surge/follow-up", announcement.id().as_ref());
+    let digest = config.compute_era_digest("surge/follow-up", slot, announcement.id().as_ref());
     Ok((slot, digest))
 }

@@ -94,23 +94,6 @@ pub struct CheckpointLink {
 }
 
 impl CheckpointLink {
-    /// Creates the link that justifies `target` without an earlier source.
-    ///
-    /// Only a pool whose operator has given up the recorded history votes for it. So its certificate
-    /// proves that a whole quorum has done so.
-    pub fn create_reset(target: Checkpoint) -> Self {
-        Self {
-            source: target,
-            target,
-            nominee: None,
-        }
-    }
-
-    /// Whether this link is a result of [`Self::create_reset`], whatever its nominee.
-    pub fn is_reset(&self) -> bool {
-        self.source == self.target
-    }
-
     /// Whether a certificate on this link finalizes its source.
     pub fn is_finalizing(&self) -> bool {
         self.source.round.checked_add(1) == Some(self.target.round)
@@ -139,13 +122,9 @@ pub struct CheckpointCertificate {
 impl CheckpointCertificate {
     /// Checks the certificate against the committee of the target's snapshot, and returns the
     /// signers' stake.
-    pub fn verify(
-        &self,
-        genesis_hash: &Hash32,
-        committee: &Committee,
-    ) -> Result<Coin, CertificateError> {
+    pub fn verify(&self, era_id: &Hash32, committee: &Committee) -> Result<Coin, CertificateError> {
         self.certificate
-            .verify(genesis_hash, &VoteSubject::Checkpoint(self.link), committee)
+            .verify(era_id, &VoteSubject::Checkpoint(self.link), committee)
     }
 }
 
@@ -161,12 +140,16 @@ pub struct FinalityState {
 }
 
 impl FinalityState {
-    /// The state before any certificate.
+    /// The state before any certificate of era 0.
     pub fn new(genesis_hash: Hash32) -> Self {
-        let genesis = Checkpoint::genesis(genesis_hash);
+        Self::from_checkpoint(Checkpoint::genesis(genesis_hash))
+    }
+
+    /// The state before any certificate of the era that begins at `checkpoint`.
+    pub fn from_checkpoint(checkpoint: Checkpoint) -> Self {
         Self {
-            justified: genesis,
-            finalized: genesis,
+            justified: checkpoint,
+            finalized: checkpoint,
             nomination: None,
         }
     }
@@ -247,8 +230,7 @@ impl CheckpointVoter {
     /// must store the vote before sending it.
     #[must_use]
     pub fn try_record_vote(&mut self, link: &CheckpointLink) -> bool {
-        let is_permitted =
-            (link.is_well_formed() || link.is_reset()) && link.target.round > self.last_round;
+        let is_permitted = link.is_well_formed() && link.target.round > self.last_round;
         if is_permitted {
             self.last_round = link.target.round;
         }

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use surge_crypto::bls;
 use surge_ledger::{Coin, PoolId, PoolStake};
 
-use crate::SeatIndex;
+use crate::{PoolKeys, SeatIndex};
 
 /// One pool's membership of a committee.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,6 +67,14 @@ impl Committee {
             .iter()
             .position(|seat| seat.pool_id == *pool_id)?;
         index.try_into().ok()
+    }
+
+    /// Returns the seat of the pool of `keys`, and the secret of that seat's voting key.
+    pub fn find_voter<'a>(&self, keys: &'a PoolKeys) -> Option<(SeatIndex, &'a bls::SecretKey)> {
+        let seat = self.find_seat(&keys.pool_id)?;
+        let public_key = self.get_voting_key(seat.into())?;
+        let key = (keys.voting_keys.iter()).find(|key| key.public_key() == *public_key)?;
+        Some((seat, key))
     }
 
     /// Returns the key of the seat at `index`, if that seat exists and can vote.

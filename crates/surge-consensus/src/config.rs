@@ -7,7 +7,8 @@ use surge_crypto::Hash32;
 use surge_ledger::{BatchContext, Epoch, Lane, Slot, SlotSchedule, TransactionId};
 
 use crate::{
-    AppliedBlock, ChainRule, EbProposal, Height, Parameters, Timestamp, Timing, TimingConstraints,
+    AppliedBlock, ChainRule, EbProposal, Height, Parameters, RestartStatement, Timestamp, Timing,
+    TimingConstraints,
 };
 
 /// Mean block intervals for which an endorser block stays committable after its vote deadline.
@@ -49,8 +50,10 @@ pub struct LaneConstants {
 /// Conversions saturate, because slots and rounds arrive from peers.
 #[derive(Clone, Debug)]
 pub struct ChainConfig {
-    /// Identifies the chain. Every signature domain includes it.
+    /// Identifies the chain. Every signature domain includes it, or an era id that covers it.
     pub genesis_hash: Hash32,
+    /// See [`Self::restarts`].
+    pub(crate) restarts: Arc<[RestartStatement]>,
     /// Start of slot 0.
     pub start_time: Timestamp,
     /// Selects the commit rules.
@@ -120,10 +123,11 @@ impl ChainConfig {
         }
     }
 
-    /// Returns whether `block` has its epoch's confirmation depth under `tip_height`. The genesis
-    /// block always has it.
+    /// Returns whether `block` has its epoch's confirmation depth under `tip_height`. The first
+    /// checkpoint of the era always has it.
     pub fn is_deep(&self, block: &AppliedBlock, tip_height: Height) -> bool {
         block.height <= tip_height.saturating_sub(self.get_block_timing(block).confirmation_depth)
+            || block.height <= self.get_era_checkpoint().height
     }
 
     /// Returns the slot of announcement `index` of a block at `anchor_slot` that has `parameters`.
@@ -233,6 +237,11 @@ impl ChainConfig {
     /// Returns the digest that a key signs for `content`, bound to `domain` and to this chain.
     pub(crate) fn compute_signing_digest(&self, domain: &str, content: &[u8]) -> Hash32 {
         Hash32::digest_parts(domain, &[self.genesis_hash.as_ref(), content])
+    }
+
+    /// Like [`Self::compute_signing_digest`], but bound to the era of `slot`.
+    pub(crate) fn compute_era_digest(&self, domain: &str, slot: Slot, content: &[u8]) -> Hash32 {
+        Hash32::digest_parts(domain, &[self.get_era_id_at(slot).as_ref(), content])
     }
 
     fn get_delta_ms(&self, parameters: &Parameters) -> u64 {

@@ -210,6 +210,7 @@ impl Genesis {
                 "surge/genesis",
                 &[&serde_json::to_vec(&hashed_fields)?],
             ),
+            restarts: Arc::default(),
             start_time: Timestamp::from_secs(*start_time_s),
             chain_rule: *chain_rule,
             consensus: ConsensusConstants {

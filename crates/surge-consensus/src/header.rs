@@ -66,7 +66,7 @@ pub struct HeaderFields {
 
 impl HeaderFields {
     fn compute_signing_digest(&self, config: &ChainConfig) -> Hash32 {
-        config.compute_signing_digest("surge/header", &codec::encode(self))
+        config.compute_era_digest("surge/header", self.slot, &codec::encode(self))
     }
 }
 

@@ -63,6 +63,7 @@ mod operational_certificate;
 mod parameter_update;
 mod parameters;
 mod praos;
+mod restart;
 mod round;
 mod stake;
 mod stake_bound;
@@ -104,6 +105,7 @@ pub use parameters::{ChainRule, ConsensusParameters, LaneTiming, Parameters, Wor
 pub use praos::{
     HeaderError, LeaderProof, PraosState, TieRank, break_tie, evaluate_leadership, verify_issuer,
 };
+pub use restart::{RestartError, RestartStatement, SignedRestart};
 pub use stake::{EpochContext, StakeDistribution, StakeSnapshot};
 pub use stake_bound::{BlockDelays, compute_stake_bound};
 pub use time::Timestamp;

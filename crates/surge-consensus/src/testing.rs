@@ -247,13 +247,45 @@ impl TestNetwork {
             seat: committee
                 .find_seat(&keys.pool_id)
                 .expect("the pool has a seat"),
-            signature: subject.sign(&self.config.genesis_hash, &keys.voting_keys[0]),
+            signature: subject.sign(&self.config.get_era_id(), &keys.voting_keys[0]),
         };
         let votes: Vec<_> = pool_indexes
             .into_iter()
             .map(|index| cast_vote(self.get_pool_keys(index)))
             .collect();
         Certificate::aggregate(committee, &votes).expect("the votes are well-formed")
+    }
+
+    /// Appends the restart from `block` to those of `config`, with the signatures of `pool_indexes`.
+    pub fn sign_restart(
+        &self,
+        block: &AppliedBlock,
+        first_slot: Slot,
+        pool_indexes: impl IntoIterator<Item = usize>,
+    ) -> crate::SignedRestart {
+        let statement = crate::RestartStatement::new(self.config.get_era_id(), block, first_slot);
+        self.sign_statement(block, statement, pool_indexes)
+    }
+
+    /// Like [`Self::sign_restart`], whether or not `statement` describes `block`.
+    pub fn sign_statement(
+        &self,
+        block: &AppliedBlock,
+        statement: crate::RestartStatement,
+        pool_indexes: impl IntoIterator<Item = usize>,
+    ) -> crate::SignedRestart {
+        let committee = &block.praos.context().committee;
+        let votes = Vec::from_iter(pool_indexes.into_iter().map(|index| {
+            let keys = self.get_pool_keys(index);
+            let (seat, key) = committee.find_voter(&keys).expect("the pool has a seat");
+            let signature = statement.sign(key);
+            Vote { seat, signature }
+        }));
+        crate::SignedRestart {
+            statements: [self.config.restarts(), &[statement]].concat(),
+            certificate: Certificate::aggregate(committee, &votes)
+                .expect("the votes are well-formed"),
+        }
     }
 
     /// Certifies `announcement` with the votes of the whole genesis committee.

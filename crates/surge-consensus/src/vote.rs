@@ -22,20 +22,20 @@ pub enum VoteSubject {
 }
 
 impl VoteSubject {
-    /// Returns the message that voters sign. Each kind of subject and each chain has its own
+    /// Returns the message that voters sign. Each kind of subject and each era has its own
     /// domain, so a signature counts for nothing else.
-    pub fn compute_digest(&self, genesis_hash: &Hash32) -> Hash32 {
+    pub fn compute_digest(&self, era_id: &Hash32) -> Hash32 {
         let domain = match self {
             Self::EndorserBlock(_) => "surge/vote/endorser-block/v1",
             Self::Checkpoint(_) => "surge/vote/checkpoint/v1",
             Self::Heartbeat(_) => "surge/vote/heartbeat/v1",
         };
-        Hash32::digest_parts(domain, &[genesis_hash.as_ref(), &codec::encode(self)])
+        Hash32::digest_parts(domain, &[era_id.as_ref(), &codec::encode(self)])
     }
 
     /// Signs this subject.
-    pub fn sign(&self, genesis_hash: &Hash32, key: &bls::SecretKey) -> bls::Signature {
-        key.sign(self.compute_digest(genesis_hash).as_ref())
+    pub fn sign(&self, era_id: &Hash32, key: &bls::SecretKey) -> bls::Signature {
+        key.sign(self.compute_digest(era_id).as_ref())
     }
 }
 
@@ -65,7 +65,7 @@ pub enum CertificateError {
 
 /// Checks that every one of `votes` is valid, in one batch.
 pub fn verify_votes(
-    genesis_hash: &Hash32,
+    era_id: &Hash32,
     subject: &VoteSubject,
     committee: &Committee,
     votes: &[Vote],
@@ -74,7 +74,7 @@ pub fn verify_votes(
     let items = keys
         .into_iter()
         .zip(votes.iter().map(|vote| &vote.signature));
-    bls::verify_batch(subject.compute_digest(genesis_hash).as_ref(), items)
+    bls::verify_batch(subject.compute_digest(era_id).as_ref(), items)
         .map_err(|_| CertificateError::InvalidSignature)
 }
 
@@ -113,8 +113,16 @@ impl Certificate {
     /// Checks that a quorum of `committee` signed exactly `subject`, and returns the signers' stake.
     pub fn verify(
         &self,
-        genesis_hash: &Hash32,
+        era_id: &Hash32,
         subject: &VoteSubject,
+        committee: &Committee,
+    ) -> Result<Coin, CertificateError> {
+        self.verify_digest(&subject.compute_digest(era_id), committee)
+    }
+
+    pub(crate) fn verify_digest(
+        &self,
+        digest: &Hash32,
         committee: &Committee,
     ) -> Result<Coin, CertificateError> {
         let seats = committee.seats();
@@ -136,12 +144,8 @@ impl Certificate {
             });
         }
         let keys = collect_keys(committee, self.signers.iter_ones())?;
-        bls::verify_aggregate(
-            keys,
-            subject.compute_digest(genesis_hash).as_ref(),
-            &self.signature,
-        )
-        .map_err(|_| CertificateError::InvalidSignature)?;
+        bls::verify_aggregate(keys, digest.as_ref(), &self.signature)
+            .map_err(|_| CertificateError::InvalidSignature)?;
         Ok(stake)
     }
 }

@@ -20,7 +20,7 @@ pub use files::{
     PRIVATE_FILE_MODE, PUBLIC_FILE_MODE, create_file, read_json, read_keys, replace_file,
     update_keys, write_keys,
 };
-pub use signing_record::SigningRecordFile;
+pub use signing_record::{SigningRecordFile, mark_keys_unused};
 pub use voting_key_archive::archive_voting_keys;
 
 #[cfg(test)]

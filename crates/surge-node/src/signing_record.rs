@@ -3,15 +3,18 @@
 use std::{
     fs, io,
     os::unix::fs::{MetadataExt, lchown},
-    path::PathBuf,
+    path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 use surge_consensus::ChainConfig;
-use surge_crypto::{Hash32, codec};
+use surge_crypto::Hash32;
 use surge_protocol::{RecoveredState, Store, finality::SigningRecord};
 use surge_storage::Database;
 
 use crate::{NodeConfig, NodeError, files};
+
+const UNUSED_MARKER_EXTENSION: &str = "unused";
 
 /// The signing record of one key file on one chain. A checksum of both chain and encoding comes first.
 #[derive(Clone, Debug)]
@@ -30,17 +33,8 @@ impl SigningRecordFile {
         }
     }
 
-    /// Returns an empty record if the file does not exist.
+    /// Returns [`SigningRecord::with_unknown_votes`] if the file does not exist.
     pub fn read_record(&self) -> Result<SigningRecord, NodeError> {
-        self.read_intact_record()?.ok_or_else(|| {
-            let cause =
-                "the signing record is corrupt or belongs to another chain; replace it with `surge reset-signing-record`";
-            NodeError::in_file(&self.path, io::Error::other(cause))
-        })
-    }
-
-    /// Like [`Self::read_record`], but returns `None` if the file is corrupt or of another chain.
-    pub fn read_intact_record(&self) -> Result<Option<SigningRecord>, NodeError> {
         // A write replaces a link and leaves its target outdated, and a missing target reads as no record.
         if self.path.is_symlink() {
             let cause =
@@ -49,14 +43,18 @@ impl SigningRecordFile {
         }
         let bytes = match fs::read(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                return Ok(Some(SigningRecord::default()));
+                return Ok(SigningRecord::with_unknown_votes());
             }
             result => result.map_err(|error| NodeError::in_file(&self.path, error))?,
         };
         let content = bytes
             .split_first_chunk()
             .filter(|(checksum, content)| self.compute_checksum(content).0 == **checksum);
-        Ok(content.and_then(|(_, content)| codec::decode(content).ok()))
+        let record = content.and_then(|(_, content)| SigningRecord::from_bytes(content).ok());
+        record.ok_or_else(|| {
+            let cause = "the signing record is corrupt or belongs to another chain; delete it, and the pool votes again once one of its new blocks is justified";
+            NodeError::in_file(&self.path, io::Error::other(cause))
+        })
     }
 
     /// Writes `record` for the owner of `config.keys_file`, who runs the node and may not be the caller.
@@ -73,7 +71,7 @@ impl SigningRecordFile {
     }
 
     pub(crate) fn write_record(&self, record: &SigningRecord) -> io::Result<()> {
-        let content = codec::encode(record);
+        let content = record.to_bytes();
         files::replace_file(
             &self.path,
             &[self.compute_checksum(&content).as_ref(), &content].concat(),
@@ -88,8 +86,11 @@ impl SigningRecordFile {
     }
 
     /// Reads the record and writes it back, so that a node that could not update it does not start.
-    pub(crate) fn open_record(&self) -> Result<SigningRecord, NodeError> {
-        let record = self.read_record()?;
+    pub(crate) fn open_record(&self, keys_file: &Path) -> Result<SigningRecord, NodeError> {
+        let mut record = self.read_record()?;
+        if remove_unused_marker(keys_file) {
+            record.has_unknown_votes = false;
+        }
         self.write_record(&record).map_err(|error| {
             let cause = format!(
                 "{error}; set signing_record_file to a writable path outside data_directory"
@@ -100,21 +101,50 @@ impl SigningRecordFile {
     }
 }
 
-/// Completes a reset of `record`. That happens at the start, so that it also covers a later restore.
-pub(crate) fn discard_lost_certificates(
+/// Records that no node has run with the new `keys_file`, so that its first start needs no signing record.
+///
+/// The marker holds its own creation time. A copy has another, so a backup of it has no effect.
+pub fn mark_keys_unused(keys_file: &Path) -> Result<(), NodeError> {
+    let path = keys_file.with_added_extension(UNUSED_MARKER_EXTENSION);
+    let write_marker = || {
+        fs::File::create(&path)?;
+        fs::write(&path, format_creation_time(&path).unwrap_or_default())
+    };
+    write_marker().map_err(|error| NodeError::in_file(&path, error))
+}
+
+/// Returns whether `keys_file` had the original marker of [`mark_keys_unused`], which is now deleted.
+fn remove_unused_marker(keys_file: &Path) -> bool {
+    let path = keys_file.with_added_extension(UNUSED_MARKER_EXTENSION);
+    let remove_marker = || {
+        let (content, expected) = (fs::read_to_string(&path)?, format_creation_time(&path));
+        fs::remove_file(&path)?;
+        fs::File::open(path.with_file_name("."))?.sync_all()?;
+        io::Result::Ok(Some(content) == expected)
+    };
+    remove_marker().unwrap_or(false)
+}
+
+/// Returns `None` on a file system that does not store it.
+fn format_creation_time(path: &Path) -> Option<String> {
+    let time = fs::metadata(path).ok()?.created().ok()?;
+    Some(time.duration_since(UNIX_EPOCH).ok()?.as_nanos().to_string())
+}
+
+/// Moves the store to the era of `chain`. That happens at the start, so that it also covers a restore
+/// after the installation of the restart.
+pub(crate) fn enter_era(
     config: &NodeConfig,
-    record: &SigningRecord,
+    chain: &ChainConfig,
     database: &Database,
     recovered: &mut RecoveredState,
 ) -> Result<(), NodeError> {
-    let records = (record.discard_lost_certificates(recovered, database))
+    let records = (recovered.enter_era(chain, database))
         .map_err(|error| NodeError::in_file(&config.data_directory, error))?;
     if !records.is_empty() {
-        tracing::warn!(
-            proof_count = records.len(),
-            "deleting the finality proofs of the lost history"
-        );
+        tracing::info!(era_id = %chain.get_era_id(), "moving the store to a new era");
         database.write(&records)?;
+        database.sync()?;
     }
     Ok(())
 }
@@ -155,38 +185,60 @@ mod tests {
     #[test]
     fn symbolic_link_is_refused_as_a_record_and_never_followed() {
         let directory = tempfile::tempdir().unwrap();
-        let [path, target] = ["link", "target"].map(|name| directory.path().join(name));
+        let [path, target, keys_file] =
+            ["link", "target", "keys.json"].map(|name| directory.path().join(name));
         std::os::unix::fs::symlink(&target, &path).unwrap();
         let genesis_hash = Hash32::default();
         let file = SigningRecordFile { path, genesis_hash };
         // A volume that is not mounted must not pass for a missing record.
-        let error = file.open_record().unwrap_err();
+        let error = file.open_record(&keys_file).unwrap_err();
         assert!(error.to_string().contains("symbolic link"), "{error}");
         fs::write(&target, "another file").unwrap();
-        file.read_intact_record().unwrap_err();
+        file.read_record().unwrap_err();
         // Root may write in a directory in which the node's user can create a link at any time.
         file.write_record(&SigningRecord::default()).unwrap();
         assert_eq!(fs::read_to_string(&target).unwrap(), "another file");
     }
 
     #[test]
-    fn record_starts_empty_persists_and_is_refused_when_corrupt() {
+    fn only_the_original_marker_of_new_keys_replaces_a_missing_record_and_only_once() {
         let directory = tempfile::tempdir().unwrap();
+        let [path, keys_file, marker, copy] = ["record", "keys.json", "keys.json.unused", "copy"]
+            .map(|name| directory.path().join(name));
+        let genesis_hash = Hash32::default();
+        let file = SigningRecordFile { path, genesis_hash };
+        mark_keys_unused(&keys_file).unwrap();
+        // Creation times have the resolution of the kernel's tick.
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        fs::copy(&marker, &copy).unwrap();
+        for _ in 0..2 {
+            assert!(!file.open_record(&keys_file).unwrap().has_unknown_votes);
+        }
+        fs::remove_file(&file.path).unwrap();
+        assert!(file.open_record(&keys_file).unwrap().has_unknown_votes);
+        fs::rename(copy, marker).unwrap();
+        assert!(file.open_record(&keys_file).unwrap().has_unknown_votes);
+    }
+
+    #[test]
+    fn record_starts_with_unknown_votes_persists_and_is_refused_when_corrupt() {
+        let directory = tempfile::tempdir().unwrap();
+        let keys_file = directory.path().join("keys.json");
         let file = SigningRecordFile {
             genesis_hash: Hash32::default(),
             path: directory.path().join("record"),
         };
-        let mut record = file.open_record().unwrap();
-        assert_eq!(record, SigningRecord::default());
+        let mut record = file.open_record(&keys_file).unwrap();
+        assert_eq!(record, SigningRecord::with_unknown_votes());
         record.cool_down_end_round = 7;
         file.write_record(&record).unwrap();
-        assert_eq!(file.open_record().unwrap(), record);
+        assert_eq!(file.open_record(&keys_file).unwrap(), record);
 
         let mut bytes = fs::read(&file.path).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(&file.path, bytes).unwrap();
         assert!(
-            file.open_record()
+            file.open_record(&keys_file)
                 .unwrap_err()
                 .to_string()
                 .contains("corrupt")

@@ -1,6 +1,6 @@
 //! The causes for which a node does not do its job.
 
-use surge_consensus::Height;
+use surge_consensus::{Height, RestartError};
 use surge_ledger::{ProtocolVersion, Slot};
 
 /// Why a node does not do its job. Logs, the status and the metric `problem` name each one.
@@ -73,9 +73,15 @@ pub enum Problem {
     )]
     CoolDown,
     #[error(
-        "the pool was stopped for 15 minutes in total after `surge reset-signing-record`, so it casts no reset vote; if the other pools have not resumed, stop it and run that command again"
+        "the pool started without a signing record, so it casts no checkpoint vote until one of its new blocks is justified; if the quorum needs its vote for that, use `surge restart` at the tip"
     )]
-    ResetExpired,
+    SigningRecordMissing,
+    #[error("the installed restart statement continues the chain only after slot {0}")]
+    EraNotStarted(Slot),
+    #[error(
+        "the installed restart statement is invalid: {0}; delete the signing record and data_directory, and install a valid statement if the chain has one"
+    )]
+    RestartStatementInvalid(RestartError),
     #[error("valid transactions have been pending for over a minute, because {0}")]
     LandingStalled(StallCause),
     #[error(
@@ -108,7 +114,9 @@ pub enum Problem {
         "another node appears to use this node's keys_file, and a peer keeps only one connection per node key; stop one of them"
     )]
     DuplicateNodeKey,
-    #[error("a node that this one dialed has another genesis, or no wire version in common")]
+    #[error(
+        "a node that this one dialed has another genesis or restart statement, or no wire version in common"
+    )]
     IncompatiblePeer,
     #[error(
         "the last reload has changed nothing, because the configuration or keys_file is invalid; the log has the error"
@@ -139,7 +147,7 @@ pub enum IsolationCause {
     )]
     RelaysUnreachable,
     #[error(
-        "those that it reaches have another genesis, or no wire version in common; check genesis_file and the software version"
+        "those that it reaches have another genesis or restart statement, or no wire version in common; check genesis_file, era_id in the status and the software version"
     )]
     PeersIncompatible,
     #[error("another node uses its node key")]
@@ -153,13 +161,18 @@ pub enum HistorySource {
     SigningRecord,
     #[strum(to_string = "trusted_checkpoint")]
     TrustedCheckpoint,
+    #[strum(to_string = "the restart statement")]
+    RestartStatement,
 }
 
 impl HistorySource {
     fn get_remedy(self) -> &'static str {
         match self {
             Self::SigningRecord => {
-                "connect a node that has that block, or restore a backup. Only if every node and backup has lost it, run `surge reset-signing-record`"
+                "connect a node that has that block, or restore a backup. Only if every node and backup has lost it, use `surge restart`"
+            }
+            Self::RestartStatement => {
+                "connect a node that has that block, or set data_directory aside and restore a backup that has it"
             }
             Self::TrustedCheckpoint => {
                 "compare the setting with a node that you trust, and if it is right, add that node to peers.bootstrap_addresses"

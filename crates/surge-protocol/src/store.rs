@@ -1,6 +1,7 @@
 //! What the state machine writes to disk, and how jobs read it back.
 
 mod history_gap;
+mod stored_blocks;
 
 use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
@@ -168,8 +169,11 @@ pub enum Record {
     Justified(CheckpointCertificate),
     /// A certificate that finalizes its source. Kept for good, by the source's height.
     Finalized(CheckpointCertificate),
-    /// Deletes the [`Record::Finalized`] at a source height, after the operator has accepted its loss.
+    /// Deletes the [`Record::Finalized`] at a source height, which a restart has invalidated.
     DeleteFinalityProof(Height),
+    /// Moves the store to the era `id`. Deletes the [`Record::Justified`], and each
+    /// [`Record::Header`] above `height`.
+    Era { id: Hash32, height: Height },
     /// The peer addresses that the node has learned. Replaces the previous ones.
     PeerAddresses(Vec<SocketAddr>),
     /// The heights whose blocks may lack bundles. Replaces the previous range.
@@ -354,6 +358,8 @@ pub struct RecoveredState {
     pub committed_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
     /// Admissions that are neither confirmed nor [closed](Admission::is_closed).
     pub admissions: Vec<Admission>,
+    /// The newest [`Record::Era`].
+    pub era_id: Option<Hash32>,
     pub justified: Option<CheckpointCertificate>,
     pub finalized: Option<CheckpointCertificate>,
     /// The greatest slot of any [`Record::Signed`].
@@ -371,6 +377,7 @@ impl RecoveredState {
             headers: Vec::new(),
             committed_ebs: BTreeMap::new(),
             admissions: Vec::new(),
+            era_id: None,
             justified: None,
             finalized: None,
             last_signed_slot: None,

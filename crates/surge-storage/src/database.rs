@@ -55,7 +55,7 @@ pub(crate) struct WriteState {
     /// The writes since the last sync, which a reopened store may lack.
     unsynced: Vec<Vec<Record>>,
     last_reopen_time: Option<Instant>,
-    _directory_lock: File,
+    pub directory_lock: File,
 }
 
 impl Database {
@@ -89,7 +89,7 @@ impl Database {
                 engines: Some((writer, replica)),
                 unsynced: Vec::new(),
                 last_reopen_time: None,
-                _directory_lock: lock,
+                directory_lock: lock,
             })),
         };
         Ok((database, recovered))

@@ -11,8 +11,9 @@ use crate::error::{Result, StorageError};
 use crate::reader::require;
 
 const FORMAT_FILE_NAME: &str = "format";
-/// Version 5 has the layout of version 4, and may hold a state of protocol version 4.
-const FORMAT_VERSION: u32 = 5;
+/// Versions 5 and 6 have the layout of version 4. Version 5 may hold a state of protocol version 4, and
+/// version 6 one of protocol version 5 or of a later era.
+const FORMAT_VERSION: u32 = 6;
 /// The oldest version that a start migrates.
 const MIN_FORMAT_VERSION: u32 = 2;
 
@@ -159,10 +160,15 @@ impl Directory {
 /// Renames `path` to the first unused one of `NAME.corrupt`, `NAME.corrupt.1` and so on, and
 /// returns that. An earlier directory stays, because it may hold the only copy of some data.
 pub fn set_directory_aside(path: &Path) -> Result<PathBuf> {
-    let (mut destination, mut number) = (path.with_extension("corrupt"), 0);
+    rename_directory(path, "corrupt")
+}
+
+/// Like [`set_directory_aside`], with `extension` in place of `corrupt`.
+pub fn rename_directory(path: &Path, extension: &str) -> Result<PathBuf> {
+    let (mut destination, mut number) = (path.with_extension(extension), 0);
     while destination.try_exists()? {
         number += 1;
-        destination = path.with_extension(format!("corrupt.{number}"));
+        destination = path.with_extension(format!("{extension}.{number}"));
     }
     fs::rename(path, &destination)?;
     sync_parent(&destination)?;

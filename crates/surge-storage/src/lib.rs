@@ -21,6 +21,7 @@ mod committed_ebs;
 mod damaged_objects;
 mod database;
 mod directory;
+mod discard;
 mod engine;
 mod error;
 mod frame;

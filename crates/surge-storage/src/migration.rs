@@ -69,7 +69,7 @@ impl Opener {
     pub fn migrate_store(&self, reader: &Reader, summary: &ChainSummary) -> Result<()> {
         let tables = &reader.tables;
         if prepare_migration(&tables.store_path, 0)? {
-            tracing::info!("migrating the store to disk format 5");
+            tracing::info!("migrating the store to the current disk format");
             let path = get_snapshot_path(&tables.store_path);
             let snapshot_path = path.try_exists()?.then_some(path.as_path());
             let result = self.convert_store(reader, summary, snapshot_path);

@@ -254,6 +254,7 @@ fn read_node_state(reader: &Reader, confirmed: Arc<AppliedBlock>) -> Result<Reco
         headers: reader.collect_values(&reader.tables.unconfirmed, Prefix::Header)?,
         committed_ebs: Default::default(),
         admissions: reader.collect_values(live, Prefix::Admission)?,
+        era_id: reader.get_value(live, Prefix::Era.to_key())?,
         justified: reader.get_value(live, Prefix::Justified.to_key())?,
         finalized: reader.get_finality_proof(Height::MAX)?,
         peer_addresses: reader

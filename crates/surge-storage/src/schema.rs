@@ -149,6 +149,8 @@ pub enum Prefix {
     /// `objects`: the same for the older outputs that all blocks up to a snapshot's height spend.
     /// That height alone maps to the confirmed height before the import.
     SkippedSpentOutputs = 23,
+    /// `live`: the id of the era. Absent in era 0.
+    Era = 31,
     /// `objects`: the key of an object that a peer must supply again, to that key.
     DamagedObject = 32,
 }

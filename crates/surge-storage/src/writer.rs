@@ -3,6 +3,7 @@
 mod snapshot_import;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use fjall::OwnedWriteBatch;
@@ -165,6 +166,11 @@ impl<'a> BatchBuilder<'a> {
             Record::DeleteFinalityProof(height) => self
                 .batch
                 .remove(&tables.chain, Prefix::Finalized.join_number(*height)),
+            Record::Era { id, height } => {
+                self.remove_headers(height + 1..);
+                self.change_local(LocalChange::Remove(Prefix::Justified.to_key().into()));
+                self.insert_live(Prefix::Era.to_key().into(), codec::encode(id));
+            }
             Record::Finalized(certificate) => {
                 let key = Prefix::Finalized.join_number(certificate.link.source.height);
                 self.batch
@@ -271,14 +277,14 @@ impl<'a> BatchBuilder<'a> {
         index_block(&mut self.batch, &self.reader.tables, block);
         self.store_state(block)?;
         self.end_leases(block);
-        self.remove_headers(block.height);
+        self.remove_headers(..=block.height);
         iter_ids(block).for_each(|id| self.close_admission(id));
         Ok(())
     }
 
-    fn remove_headers(&mut self, confirmed_height: Height) {
+    fn remove_headers(&mut self, heights: impl RangeBounds<Height>) {
         let headers = &mut self.writer.headers;
-        for (_, key) in headers.extract_if(.., |(height, _)| *height <= confirmed_height) {
+        for (_, key) in headers.extract_if(.., |(height, _)| heights.contains(height)) {
             self.batch.remove(&self.reader.tables.unconfirmed, key);
         }
     }

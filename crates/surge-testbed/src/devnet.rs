@@ -180,6 +180,7 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
         is_emulated: options.link_mbit_s.is_some() || options.rtt_ms.is_some(),
     };
     layout.write_genesis(&genesis)?;
+    let chain = genesis.build_config()?;
     let mut manifest = DevnetManifest {
         faucet: Faucet {
             address,
@@ -193,7 +194,7 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
         &faucet_key,
     )?;
     for (index, (node, endpoint)) in nodes.iter().zip(&endpoints).enumerate() {
-        layout.write_node(index, &node.keys, &[])?;
+        layout.write_node(&chain, index, &node.keys, &[])?;
         let NodeFiles {
             config_file,
             data_directory,

@@ -56,6 +56,8 @@ pub async fn get_status(
         current_slot,
         epoch: config.get_epoch(current_slot),
         genesis_hash: config.genesis_hash,
+        era_id: Some(config.get_era_id()),
+        restarts: config.restarts().to_vec(),
         chain_rule: config.chain_rule,
         start_time_ms: to_unix_ms(config.start_time),
         slot_length_ms: config.consensus.slot_length_ms,

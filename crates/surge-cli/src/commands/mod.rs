@@ -6,9 +6,9 @@ mod hosts;
 mod node;
 mod operator;
 mod randomized;
+mod restart;
 mod restore;
 mod scenario;
-mod signing_record;
 
 use std::process::ExitCode;
 
@@ -23,8 +23,9 @@ pub enum Command {
     Node(node::NodeCommand),
     /// Creates a node's data directory from a backup.
     Restore(restore::RestoreCommand),
-    /// Lets a node resume without the confirmed history that it recorded beside its keys.
-    ResetSigningRecord(signing_record::ResetSigningRecordCommand),
+    /// Continues a chain that has lost confirmed blocks or signing records, if 75% of stake agrees.
+    #[command(subcommand)]
+    Restart(restart::RestartCommand),
     /// Runs a local network with a funded faucet, until SIGINT or SIGTERM.
     Devnet(devnet::DevnetCommand),
     /// Runs a scenario on real node processes, checks the promises and writes a report.
@@ -53,7 +54,7 @@ impl Command {
             Self::Node(command) => command.run()?,
             Self::FaultyNode(command) => command.run()?,
             Self::Restore(command) => command.run()?,
-            Self::ResetSigningRecord(command) => command.run()?,
+            Self::Restart(command) => command.run()?,
             Self::Devnet(command) => command.run()?,
             Self::Operator(command) => command.run()?,
             Self::Bench(command) => return command.run(),

@@ -9,7 +9,7 @@ use surge_testbed::driver::NodeApi;
 use crate::support::{Process, Workspace, send_signal, wait_until};
 
 /// Returns the devnet's process and the nodes of its new manifest.
-fn start_devnet(workspace: &Workspace, options: &str) -> (Process, Vec<Value>) {
+pub fn start_devnet(workspace: &Workspace, options: &str) -> (Process, Vec<Value>) {
     let read_manifest = || workspace.read_json("net/devnet.json");
     let stale_manifests = [Value::Null, read_manifest()];
     let process = workspace.spawn(&format!("devnet --dir net {options}"));
@@ -24,7 +24,7 @@ fn start_devnet(workspace: &Workspace, options: &str) -> (Process, Vec<Value>) {
 
 /// Returns null if the request fails.
 #[tokio::main(flavor = "current_thread")]
-async fn get_json(node: &Value, path: &str) -> Value {
+pub async fn get_json(node: &Value, path: &str) -> Value {
     let apis = NodeApi::connect_all([node["api_url"].as_str().unwrap().to_owned()]).unwrap();
     apis[0].get_json(path).await.unwrap_or_default()
 }
@@ -113,18 +113,6 @@ fn first_port_sets_the_ports_and_must_be_free() {
 
 /// `config_file` must be that of a stopped node that has confirmed a block.
 fn check_history_guards(workspace: &Workspace, config_file: &str) {
-    let reset = format!("reset-signing-record --config {config_file}");
-    assert!(
-        workspace
-            .run(&reset, 2)
-            .contains("add --accept-history-loss")
-    );
-    assert!(
-        workspace
-            .run(&format!("{reset} --accept-history-loss"), 0)
-            .contains("Deleted")
-    );
-
     let text = fs::read_to_string(workspace.get_path(config_file)).unwrap();
     let hash = "00".repeat(32);
     workspace.write_file(
@@ -169,32 +157,4 @@ fn single_node_devnet_forges() {
     wait_until("the node has forged", || {
         get_json(&nodes[0], "/v1/blocks/1")["height"] == 1
     });
-}
-
-#[test]
-fn reset_is_refused_beside_a_running_node_and_resumes_the_chain_of_a_stopped_one() {
-    let workspace = Workspace::new();
-    let (devnet, nodes) = start_devnet(&workspace, "--nodes 1 --confirmation-depth 1");
-    let has_confirmed =
-        || get_json(&nodes[0], "/v1/status")["confirmed"]["height"].as_u64() > Some(0);
-    wait_until("a block is confirmed", has_confirmed);
-    assert!(devnet.stop(Signal::TERM).success());
-    fs::remove_dir_all(
-        workspace
-            .get_path("net")
-            .join(nodes[0]["data_directory"].as_str().unwrap()),
-    )
-    .unwrap();
-
-    let start_node = || workspace.spawn("node --config net/node-0/config.toml");
-    let reset = "reset-signing-record --config net/node-0/config.toml --accept-history-loss";
-    let node = start_node();
-    wait_until("the node has started", || {
-        !get_json(&nodes[0], "/v1/status").is_null()
-    });
-    assert!(workspace.run(reset, 2).contains("stop the node first"));
-    assert!(node.stop(Signal::TERM).success());
-    workspace.run(reset, 0);
-    let _node = start_node();
-    wait_until("a block is confirmed again", has_confirmed);
 }

@@ -10,6 +10,7 @@ mod logging;
 mod paging;
 mod pool_lifecycle;
 mod reload;
+mod restart;
 mod retries;
 mod sending;
 mod stake_distribution;

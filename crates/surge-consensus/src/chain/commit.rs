@@ -151,7 +151,7 @@ impl<'a> CommitSequence<'a> {
         let signer_stake = match verified_stake {
             Some(stake) => stake,
             None => commit.certificate.verify(
-                &self.config.genesis_hash,
+                &self.config.get_era_id_at(self.slot),
                 &subject,
                 &context.committee,
             )?,

@@ -37,6 +37,8 @@ pub enum HeaderError {
     SlotNotIncreasing { slot: Slot, parent_slot: Slot },
     #[error("slot is {slot}; min_gap_slots requires at least {minimum}")]
     GapTooShort { slot: Slot, minimum: Slot },
+    #[error("a restart continues the chain only from block {block}, in slot {first_slot} or later")]
+    EraBoundary { block: BlockHash, first_slot: Slot },
     #[error("body_bytes is {actual}; the maximum is {maximum}")]
     BodyTooLarge { actual: u64, maximum: u64 },
     #[error("the header has {actual} body chunk hashes; body_bytes requires {expected}")]
@@ -205,6 +207,7 @@ impl PraosState {
         header: &Header,
     ) -> Result<Self, HeaderError> {
         self.check_position(header)?;
+        config.check_era_boundary(self, header)?;
         let context = self
             .get_epoch_context(config, header.slot)
             .filter(|context| context.parameters.protocol_version.is_supported())

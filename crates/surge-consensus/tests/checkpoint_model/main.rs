@@ -4,6 +4,7 @@ mod casper;
 mod cool_down;
 mod links;
 mod nomination;
+mod restart;
 
 use surge_consensus::{BlockHash, Checkpoint, CheckpointLink, FinalityState, Round};
 use surge_crypto::Hash32;

@@ -227,18 +227,15 @@ impl Instance {
                 error => error.into(),
             })?;
         // The lock of the data directory guards the record too.
-        let signing_record = signing_record_file.open_record()?;
+        let signing_record = signing_record_file.open_record(&config.keys_file)?;
+        let chain = (chain.with_restarts(signing_record.restarts()))
+            .map_err(|error| NodeError::in_file(&signing_record_file.path, error))?;
+        crate::signing_record::enter_era(config, &chain, &database, &mut recovered)?;
         crate::signing_record::check_stored_chain(config, &signing_record, &database)?;
-        crate::signing_record::discard_lost_certificates(
-            config,
-            &signing_record,
-            &database,
-            &mut recovered,
-        )?;
         let signature_log = SignatureLog::open(&config.data_directory)
             .map_err(|error| NodeError::in_file(&config.data_directory, error))?;
         recovered.last_signed_slot = recovered.last_signed_slot.max(signature_log.last_slot);
-        tracing::info!(genesis_hash = %chain.genesis_hash, confirmed_height = recovered.confirmed.height, peer_address = %local_address, api_address = %listener.local_addr()?, "starting");
+        tracing::info!(genesis_hash = %chain.genesis_hash, era_id = %chain.get_era_id(), confirmed_height = recovered.confirmed.height, peer_address = %local_address, api_address = %listener.local_addr()?, "starting");
 
         let (input_sender, inputs) = mpsc::channel();
         let shared = Arc::new(Shared {
@@ -295,7 +292,7 @@ impl Instance {
 
         let transport = Transport::new(
             &keys.node_key,
-            &chain.genesis_hash,
+            &chain.get_era_id(),
             settings.link_bytes_per_s,
             local_address.is_ipv4(),
             Instant::now(),

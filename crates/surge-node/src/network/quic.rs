@@ -29,12 +29,12 @@ const CONNECTION_ID_BYTES: usize = 4;
 /// Builds the endpoint that accepts connections, and the configuration with which it dials.
 pub fn build_endpoint(
     node_key: &ed25519::SecretKey,
-    genesis_hash: &Hash32,
+    era_id: &Hash32,
     link_bytes_per_s: u64,
     is_ipv4: bool,
 ) -> (Endpoint, ClientConfig) {
     const SUPPORTED: &str = "the ring provider has the TLS 1.3 cipher suites that QUIC requires";
-    let (client_tls, server_tls) = tls::build_configs(node_key, genesis_hash).expect(SUPPORTED);
+    let (client_tls, server_tls) = tls::build_configs(node_key, era_id).expect(SUPPORTED);
     let transport = Arc::new(build_transport_config(link_bytes_per_s, is_ipv4));
 
     let mut client = ClientConfig::new(Arc::new(

@@ -25,11 +25,11 @@ use surge_protocol::WireVersion;
 const SPKI_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
 /// Builds both sides' configurations. The application protocol names the wire version and
-/// `genesis_hash`. Peers agree on the newest version that both know; a handshake with another
+/// `era_id`. Peers agree on the newest version that both know; a handshake with another
 /// network fails.
 pub fn build_configs(
     node_key: &ed25519::SecretKey,
-    genesis_hash: &Hash32,
+    era_id: &Hash32,
 ) -> Result<(ClientConfig, ServerConfig), Error> {
     #[allow(
         deprecated,
@@ -38,7 +38,7 @@ pub fn build_configs(
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let protocols = WireVersion::iter_supported()
         .rev()
-        .map(|version| format!("{}{genesis_hash}", format_alpn_prefix(version)).into_bytes())
+        .map(|version| format!("{}{era_id}", format_alpn_prefix(version)).into_bytes())
         .collect::<Vec<_>>();
     let spki = [SPKI_PREFIX, &node_key.public_key().0].concat();
     let signer = Arc::new(NodeKeySigner(node_key.clone()));

@@ -45,13 +45,13 @@ impl Transport {
     /// `is_ipv4` is the address family of the socket, which determines the datagram size.
     pub fn new(
         node_key: &ed25519::SecretKey,
-        genesis_hash: &Hash32,
+        era_id: &Hash32,
         link_bytes_per_s: u64,
         is_ipv4: bool,
         now: Instant,
     ) -> Self {
         let (endpoint, client_config) =
-            quic::build_endpoint(node_key, genesis_hash, link_bytes_per_s, is_ipv4);
+            quic::build_endpoint(node_key, era_id, link_bytes_per_s, is_ipv4);
         Self {
             endpoint,
             client_config,

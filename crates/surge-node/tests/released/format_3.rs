@@ -88,7 +88,7 @@ fn failed_migration_leaves_format_3_and_an_interrupted_one_is_repeated() {
 
 /// The program of format 4 would take a state of protocol version 4 for a corrupt one.
 #[test]
-fn start_raises_format_4_to_5() {
+fn start_raises_format_4_to_6() {
     use surge_crypto::{Hash32, codec};
 
     let node = ReleasedNode::unpack(RELEASE);
@@ -103,6 +103,6 @@ fn start_raises_format_4_to_5() {
     node.check_store(path);
     assert_eq!(
         std::fs::read(path.join("format")).unwrap(),
-        encode_format(5)
+        encode_format(6)
     );
 }

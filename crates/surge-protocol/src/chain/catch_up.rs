@@ -108,16 +108,6 @@ impl Chain {
         self.tree.contains(hash)
     }
 
-    /// Returns whether fork choice may select the block.
-    pub fn is_adopted(&self, hash: &BlockHash) -> bool {
-        self.tree.is_adopted(hash)
-    }
-
-    /// Returns whether `block` equals or descends from `ancestor`.
-    pub fn is_ancestor(&self, ancestor: BlockHash, block: BlockHash) -> bool {
-        self.tree.is_ancestor(ancestor, block)
-    }
-
     pub fn has_header_above(&self, height: Height) -> bool {
         self.tree.iter_from_height(height + 1).next().is_some()
     }

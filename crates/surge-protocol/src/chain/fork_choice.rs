@@ -2,7 +2,7 @@
 
 use std::{mem, sync::Arc};
 
-use surge_consensus::{BlockHash, Header, NOMINEE_WEIGHT};
+use surge_consensus::{BlockHash, Header, Height, NOMINEE_WEIGHT};
 use surge_ledger::Slot;
 use tracing::debug;
 
@@ -39,14 +39,7 @@ impl Chain {
     }
 
     fn select_heaviest_tip(&self, current_slot: Slot) -> BlockHash {
-        // After a reset, even certified EBs may be lost. A block that needs one is still fetched,
-        // but is selected only once it is executed or a checkpoint requires it.
-        let is_executed = |hash: &BlockHash| self.tree.get_applied(hash).is_some();
-        let requires_execution = self.checkpoints.is_reset_pending && is_executed(&self.base);
-        let select_tip = |base| {
-            let is_eligible = |hash: &BlockHash| !requires_execution || is_executed(hash);
-            (self.tree).select_eligible_tip(base, self.adopted_tip, current_slot, is_eligible)
-        };
+        let select_tip = |base| self.tree.select_tip(base, self.adopted_tip, current_slot);
         let longest = select_tip(self.base);
         let get_height = |hash| {
             self.tree
@@ -57,12 +50,21 @@ impl Chain {
             .filter(|&nominee| {
                 !self.tree.is_ancestor(nominee, longest)
                     && self.tree.is_adopted(&nominee)
-                    && (!requires_execution || is_executed(&nominee))
                     && self.tree.is_ancestor(self.base, nominee)
             })
             .map(select_tip)
             .filter(|&tip| get_height(tip) + NOMINEE_WEIGHT >= get_height(longest))
             .unwrap_or(longest)
+    }
+
+    /// Returns the height up to which the restart statement confirms the view, at any depth. It covers
+    /// the ancestors of its block, for which the current era has no certificate.
+    fn find_restart_height(&self) -> Option<Height> {
+        let (checkpoint, tip) = (self.config.get_era_checkpoint(), self.view.tip());
+        match tip.height < checkpoint.height {
+            true => self.is_linked(&tip.hash).then_some(tip.height),
+            false => Confirmation::find_height(&self.view, checkpoint, 0),
+        }
     }
 
     pub(super) fn select_chain(&mut self, effects: &mut Effects) {
@@ -73,7 +75,6 @@ impl Chain {
             pending_finalized,
             older_finalized,
             nominee,
-            ..
         } = self.checkpoints;
         let mut bases = [justified.block, finalized.block, self.base].into_iter();
         self.base = bases
@@ -118,7 +119,8 @@ impl Chain {
             }
         }
         let final_height = proved_ancestor
-            .and_then(|checkpoint| Confirmation::find_height(&self.view, checkpoint, 0));
+            .and_then(|checkpoint| Confirmation::find_height(&self.view, checkpoint, 0))
+            .max(self.find_restart_height());
         // Two may overlap, because a slow disk takes longer than a round for one.
         let written_height = match self.confirmations.make_contiguous() {
             [] => Some(self.view.confirmed.height),

@@ -88,9 +88,6 @@ pub(crate) struct Checkpoints {
     /// Confirms blocks until the chain reaches `finalized`.
     pub older_finalized: Checkpoint,
     pub nominee: Option<BlockHash>,
-    /// Whether no quorum has voted since a reset of the signing record. The node then fetches every
-    /// peer's chain, because a shorter one may be the finalized history.
-    pub is_reset_pending: bool,
 }
 
 #[derive(Debug)]
@@ -110,7 +107,7 @@ pub(crate) struct Chain {
     busy_blocks: BTreeSet<BlockHash>,
     execution: Execution,
     replay_mode: ReplayMode,
-    /// The blocks of the signing record and of the trusted checkpoint.
+    /// The blocks of the restart, the signing record and the trusted checkpoint.
     required_history: RequiredHistory,
     /// The nominee, while the selected chain omits it.
     missing_nominee: Option<BlockHash>,
@@ -332,10 +329,7 @@ impl Chain {
         let required_block = self.find_unconfirmed_required_block();
         let min_height = if let Some(block) = required_block {
             block.height
-        } else if self.has_justified_block()
-            && self.missing_nominee.is_none()
-            && !self.checkpoints.is_reset_pending
-        {
+        } else if self.has_justified_block() && self.missing_nominee.is_none() {
             self.get_adopted_point().height
         } else {
             justified.height
@@ -415,13 +409,11 @@ impl Chain {
                 && self.tree.is_worth_fetching(header, tip, current_slot)
         });
         let adopted_tip = tip.map(Header::hash).into_iter();
-        let peer_tips = self.header_sync.iter_peer_tips().map(|(_, tip)| tip.hash);
         let targets = adopted_tip
             .chain(competing.map(Header::hash))
             .chain([base])
             .chain(self.list_nominee_targets())
             .chain(self.header_sync.iter_horizon_blocks())
-            .chain(peer_tips.filter(|_| self.checkpoints.is_reset_pending))
             .filter(|hash| self.is_linked(hash))
             .chain(self.required_history.find_linked_tip(&self.tree));
         let candidates = adoption::list_candidates(&self.tree, targets, snapshot_height);

@@ -288,17 +288,16 @@ impl BlockTree {
         self.retain_entries(|hash| reachable.contains(hash));
     }
 
-    /// Returns the tip of the best adopted chain through `base` among the blocks that `is_eligible`.
-    /// A tie keeps `current_tip` unless another block is preferred in time.
-    pub fn select_eligible_tip(
+    /// Returns the tip of the best adopted chain through `base`. A tie keeps `current_tip` unless
+    /// another block is preferred in time.
+    pub fn select_tip(
         &self,
         base: BlockHash,
         current_tip: BlockHash,
         current_slot: Slot,
-        is_eligible: impl Fn(&BlockHash) -> bool,
     ) -> BlockHash {
         let mut descendants = (self.adopted_heights.iter().rev())
-            .filter(|&&(_, hash)| is_eligible(&hash) && self.is_ancestor(base, hash))
+            .filter(|&&(_, hash)| self.is_ancestor(base, hash))
             .filter_map(|(_, hash)| self.get_header(hash))
             .peekable();
         let max_height = descendants.peek().map(|header| header.height);

@@ -13,7 +13,7 @@ impl Endorsement {
             && let Some(replaced) = self.graph.entries.get(&replacement.id)
             && replaced.certificate.is_none()
         {
-            let (id, genesis_hash) = (entry.id, self.config.genesis_hash);
+            let (id, era_id) = (entry.id, self.config.get_era_id());
             let committee = replaced.anchor.context.committee.clone();
             let job = Job::new(
                 "verify_replacement",
@@ -21,10 +21,9 @@ impl Endorsement {
                 cost::VERIFY_CERTIFICATE,
                 move |_| {
                     let subject = VoteSubject::EndorserBlock(replacement.id);
-                    let result =
-                        replacement
-                            .certificate
-                            .verify(&genesis_hash, &subject, &committee);
+                    let result = replacement
+                        .certificate
+                        .verify(&era_id, &subject, &committee);
                     EndorsementJobResult::ReplacementVerified {
                         id,
                         signer_stake: result.ok(),

@@ -108,7 +108,8 @@ impl Finality {
             FinalityMessage::ProofRequest { max_height } => {
                 if !state.is_reading_proof && effects.now >= state.next_serve_time {
                     state.is_reading_proof = true;
-                    effects.spawn(create_read_job(peer, max_height));
+                    let era_height = self.config.get_era_checkpoint().height;
+                    effects.spawn(create_read_job(peer, era_height, max_height));
                 }
             }
             FinalityMessage::Proof(proof) => {
@@ -248,14 +249,14 @@ impl Finality {
             return;
         };
         self.verifying_peer = Some(peer);
-        let genesis_hash = self.config.genesis_hash;
-        let key = codec::encode(&(genesis_hash, &certificate));
+        let era_id = self.config.get_era_id();
+        let key = codec::encode(&(era_id, &certificate));
         let job = Job::new(
             "verify_checkpoint",
             JobPriority::Checkpoint,
             cost::VERIFY_CERTIFICATE,
             move |_| {
-                let result = certificate.verify(&genesis_hash, &committee).map(drop);
+                let result = certificate.verify(&era_id, &committee).map(drop);
                 FinalityJobResult::Verified {
                     certificate,
                     result,
@@ -266,7 +267,8 @@ impl Finality {
     }
 }
 
-fn create_read_job(peer: PeerId, max_height: Height) -> Job {
+/// A stored proof up to `era_height` is of an earlier era, so no peer could verify it.
+fn create_read_job(peer: PeerId, era_height: Height, max_height: Height) -> Job {
     Job::new(
         "read_finality_proof",
         JobPriority::History,
@@ -274,7 +276,8 @@ fn create_read_job(peer: PeerId, max_height: Height) -> Job {
         move |context| {
             // The peer repeats a request that yields no proof.
             let proof = context.store.get_finality_proof(max_height);
-            let proof = proof.ok().flatten().map(Box::new);
+            let proof = (proof.ok().flatten().map(Box::new))
+                .filter(|proof| proof.link.source.height > era_height);
             FinalityJobResult::ProofRead { peer, proof }
         },
     )

@@ -6,12 +6,12 @@
 
 mod catch_up;
 mod departures;
+mod era;
 mod evidence;
 mod exchange;
 mod history_filter;
 mod message;
 mod proofs;
-mod reset;
 mod rounds;
 mod signing_record;
 mod unknown_votes;
@@ -21,15 +21,15 @@ use std::sync::Arc;
 
 use surge_consensus::{
     BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee, Header,
-    Height, PoolKeys, Timestamp, VoteSubject,
+    Height, PoolKeys, Timestamp,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{PoolId, Slot};
 
+pub use era::EraError;
 pub use exchange::FinalityJobResult;
 pub use message::FinalityMessage;
 pub use signing_record::SigningRecord;
-pub use unknown_votes::ResetVotes;
 
 use crate::chain::Checkpoints;
 use crate::votes::VotePool;
@@ -39,10 +39,11 @@ use crate::{
 };
 use catch_up::CatchUp;
 use departures::DepartureDetector;
+use era::InstalledRestart;
 use exchange::Peer;
 use proofs::Proofs;
-use reset::Reset;
 use rounds::Rounds;
+use unknown_votes::UnknownVotes;
 
 /// The checkpoint state of one node.
 #[derive(Debug)]
@@ -59,7 +60,11 @@ pub struct Finality {
     /// before it.
     recorded: Vec<CheckpointCertificate>,
     record_state: RecordState,
-    reset: Option<Reset>,
+    restart: Option<InstalledRestart>,
+    /// See [`SigningRecord::signed_era_id`].
+    signed_era_id: Option<Hash32>,
+    /// Present while [`SigningRecord::has_unknown_votes`].
+    unknown_votes: Option<UnknownVotes>,
     /// The blocks of waiting certificates that are linked to the required ones. `None` once those
     /// are confirmed.
     linked_blocks: Option<BTreeSet<BlockHash>>,
@@ -90,48 +95,14 @@ impl Finality {
         record: SigningRecord,
         signing_floor: Timestamp,
     ) -> Self {
-        let mut durable = Proofs::new(config.genesis_hash);
-        // A store may lack the EBs of the blocks above its finalized one.
-        let final_height = (recovered.finalized.iter())
-            .map(|certificate| certificate.link.source.height)
-            .fold(recovered.confirmed.height, Ord::max);
-        let is_deferred = |target: Checkpoint| {
-            Some(target.round) <= record.reset_round && target.height > final_height
-        };
-        if let Some(certificate) = &recovered.finalized {
-            let CheckpointLink { source, target, .. } = certificate.link;
-            if record.is_lost(recovered, target) || is_deferred(target) {
-                // The source stays final, and the rounds resume from it.
-                (durable.state.finalized, durable.state.justified) = (source, source);
-            } else {
-                durable.apply_certificate(certificate);
-            }
-        }
-        let justified =
-            (recovered.justified.clone()).filter(|proof| !is_deferred(proof.link.target));
-        durable = durable.with_certificates(justified.as_slice());
-        let stored = recovered.finalized.iter().chain(&recovered.justified);
-        let deferred = Vec::from_iter(
-            stored
-                .filter(|proof| is_deferred(proof.link.target))
-                .cloned(),
-        );
-        let confirmed = &recovered.confirmed;
-        if record.reset_round.is_some() && durable.state.justified.height < confirmed.height {
-            // Only the proof of a lost descendant covered this block, as during a snapshot sync.
-            let round = config.get_round(config.get_slot_start(confirmed.slot));
-            let checkpoint = Checkpoint::from_block(confirmed, round);
-            (durable.state.finalized, durable.state.justified) = (checkpoint, checkpoint);
-        }
-        let reset = Reset::from_record(
-            config.clone(),
-            &record,
-            config.get_round(signing_floor),
-            pool_id.is_some(),
-            deferred,
-        );
+        let first = config.get_era_checkpoint();
+        // The store keeps the finality proofs of earlier eras, whose sources are at most `first`.
+        let finalized = (recovered.finalized.clone())
+            .filter(|certificate| certificate.link.source.height > first.height);
+        let durable = (Proofs::new(first).with_certificates(finalized.as_slice()))
+            .with_certificates(recovered.justified.as_slice());
         let mut recorded = record.certificates;
-        let recorded_proofs = Proofs::new(config.genesis_hash).with_certificates(&recorded);
+        let recorded_proofs = Proofs::new(first).with_certificates(&recorded);
         let is_record_stale = (durable.list_certificates().iter())
             .any(|certificate| recorded_proofs.is_advanced_by(&certificate.link));
         recorded.retain(|certificate| durable.is_advanced_by(&certificate.link));
@@ -151,7 +122,9 @@ impl Finality {
                 true => RecordState::Stale,
                 false => RecordState::Current,
             },
-            reset,
+            restart: record.restart.map(InstalledRestart::new),
+            signed_era_id: record.signed_era_id,
+            unknown_votes: (record.has_unknown_votes).then(|| UnknownVotes::new(signing_floor)),
             linked_blocks: None,
             demanded_height: None,
             demanded_checkpoint: None,
@@ -186,7 +159,6 @@ impl Finality {
             justified: self.justified(),
             finalized: self.finalized(),
             older_finalized: self.durable.older_finalized,
-            is_reset_pending: self.reset.as_ref().is_some_and(|reset| reset.is_pending),
             nominee: self.durable.state.nomination.map(|(_, block)| block),
         }
     }
@@ -229,14 +201,12 @@ impl Finality {
         (self.rounds.cool_down_round > nomination_round).then_some(Problem::CoolDown)
     }
 
-    /// Reports a pool that casts no reset vote, because its reset expired before a quorum completed it.
-    pub fn find_expired_reset(&self, now: Timestamp) -> Option<Problem> {
-        let justified_round = (self.recorded.iter())
-            .map(|certificate| certificate.link.target.round)
-            .fold(self.justified().round, Ord::max);
-        (self.reset.as_ref()?)
-            .is_vote_prevented_by_expiry(justified_round, self.config.get_round(now))
-            .then_some(Problem::ResetExpired)
+    /// Reports an installed restart that is invalid, or whose era has not begun.
+    pub fn check_restart(&mut self, now: Timestamp, view: &ChainView) -> Option<Problem> {
+        let first_slot = self.config.get_era_first_slot();
+        (self.restart.as_mut()?.check_block(view))
+            .or((self.config.get_slot(now) < first_slot)
+                .then_some(Problem::EraNotStarted(first_slot)))
     }
 
     /// Stores a verified `certificate`. It takes effect once it is durable.
@@ -255,9 +225,7 @@ impl Finality {
         if proofs == *self.newest_proofs() {
             return;
         }
-        if proofs.state.nomination != self.newest_proofs().state.nomination
-            && !self.is_of_replaced_history(&certificate.link)
-        {
+        if proofs.state.nomination != self.newest_proofs().state.nomination {
             self.rounds.check_nomination(effects.now, view, certificate);
         }
         self.write_proofs(effects, proofs, records);
@@ -269,111 +237,46 @@ impl Finality {
             return;
         }
         self.record_state = RecordState::Writing;
-        if let Some(certificate) = &self.durable.nominated
-            && !self.is_of_replaced_history(&certificate.link)
-        {
+        if let Some(certificate) = &self.durable.nominated {
             self.rounds.check_nomination(effects.now, view, certificate);
         }
         self.write_proofs(effects, self.durable.clone(), Vec::new());
     }
 
-    /// Whether the pool was reset without a record, and no certificate has ended that limit yet.
+    /// Whether the signing record was missing, and may still lack a source of the pool's votes.
     pub(crate) fn has_unknown_votes(&self) -> bool {
-        (self.reset.as_ref()).is_some_and(|reset| reset.unknown_votes.is_some())
+        self.unknown_votes.is_some()
     }
 
     pub(crate) fn record_forged(&mut self, view: &ChainView, header: &Header) {
-        if let Some(Reset {
-            unknown_votes: Some(unknown_votes),
-            ..
-        }) = &mut self.reset
-        {
+        if let Some(unknown_votes) = &mut self.unknown_votes {
             unknown_votes.record_forged(view, header);
         }
     }
 
-    /// Ends the limit on a pool with unknown votes at a certificate from after the reset.
-    fn resolve_unknown_votes(&mut self, effects: &mut Effects, view: &ChainView) {
-        let Some(reset) = &mut self.reset else {
-            return;
-        };
-        let Some(unknown_votes) = &reset.unknown_votes else {
-            return;
-        };
-        let proofs = (self.unwritten.back()).map_or(&self.durable, |(_, proofs)| proofs);
-        if let Some(certificate) = &proofs.justified
-            && unknown_votes.is_after_reset(view, &certificate.link)
+    /// Completes the signing record if that is safe. Writes are ordered, so it precedes the next vote.
+    fn resolve_unknown_votes(&mut self, effects: &mut Effects, view: &ChainView, pool_id: PoolId) {
+        let justified = self.newest_proofs().justified.as_ref();
+        let link = justified.map(|certificate| &certificate.link);
+        if (self.unknown_votes.as_ref())
+            .is_some_and(|votes| votes.is_resolved(&self.config, view, link, pool_id, effects.now))
         {
-            reset.unknown_votes = None;
-            reset.lost_certificate = Some(Box::new(certificate.clone()));
-            self.write_proofs(effects, proofs.clone(), Vec::new());
+            self.unknown_votes = None;
+            self.write_proofs(effects, self.newest_proofs().clone(), Vec::new());
         }
     }
 
     fn write_proofs(&mut self, effects: &mut Effects, proofs: Proofs, records: Vec<Record>) {
-        if let Some(reset) = &mut self.reset
-            && let Some(certificate) = proofs.justified.as_ref()
-            && certificate.link.is_reset()
-            && (reset.reset_certificate.as_ref())
-                .is_none_or(|known| known.link.target.round < certificate.link.target.round)
-        {
-            reset.reset_certificate = Some(Box::new(certificate.clone()));
-        }
-        effects.emit(Output::WriteSigningRecord(self.create_record(&proofs)));
-        self.unwritten
-            .push_back((effects.write_urgently(records), proofs));
-    }
-
-    fn create_record(&self, proofs: &Proofs) -> SigningRecord {
         let recorded = proofs.clone().with_certificates(&self.recorded);
-        SigningRecord {
+        effects.emit(Output::WriteSigningRecord(SigningRecord {
             certificates: recorded.list_certificates(),
             cool_down_end_round: self.rounds.cool_down_end_round,
-            reset_round: self.reset.as_ref().map(|reset| reset.round),
-            lost_certificate: (self.reset.as_ref())
-                .and_then(|reset| reset.lost_certificate.clone()),
-            has_vote_limit: (self.reset.as_ref())
-                .and_then(|reset| reset.lost_certificate.is_none().then_some(true)),
-            vote_end_round: self.reset.as_ref().map(|reset| reset.vote_end_round),
-            renewal_round: self.reset.as_ref().and_then(|reset| reset.renewal_round),
-            reset_certificate: (self.reset.as_ref())
-                .and_then(|reset| reset.reset_certificate.clone()),
-            reset_votes: (self.reset.as_ref())
-                .and_then(|reset| Some(reset.unknown_votes.as_ref()?.reset_votes.clone())),
-        }
-    }
-
-    /// Stores the renewal of an incomplete reset in each round, because the pool may cast no vote.
-    fn renew_reset(&mut self, effects: &mut Effects) {
-        if let Some(reset) = &mut self.reset
-            && reset.renew_consent(self.config.get_round(effects.now))
-            && self.durable.state.justified.round <= reset.vote_end_round
-        {
-            let record = self.create_record(self.newest_proofs());
-            effects.emit(Output::WriteSigningRecord(record));
-            effects.write_urgently(Vec::new());
-        }
-    }
-
-    /// Updates the signing record, which the write of the vote then makes durable.
-    fn cast_reset_vote(
-        &mut self,
-        effects: &mut Effects,
-        votes: &mut VotePool,
-        link: CheckpointLink,
-        keys: &PoolKeys,
-    ) {
-        let Some(reset) =
-            (self.reset.as_mut()).filter(|reset| !reset.is_expired(link.target.round))
-        else {
-            return;
-        };
-        if let Some(unknown_votes) = &mut reset.unknown_votes {
-            unknown_votes.reset_votes.record_vote(link.target);
-        }
-        let record = self.create_record(self.newest_proofs());
-        effects.emit(Output::WriteSigningRecord(record));
-        votes.cast_vote(effects, VoteSubject::Checkpoint(link), keys);
+            has_unknown_votes: self.has_unknown_votes(),
+            restart: (self.restart.as_ref()).map(|installed| installed.restart.clone()),
+            signed_era_id: self.signed_era_id,
+        }));
+        self.unwritten
+            .push_back((effects.write_urgently(records), proofs));
     }
 
     /// Adopts and relays the certificates that have become durable.
@@ -412,9 +315,11 @@ impl Finality {
         keys: Option<&PoolKeys>,
     ) {
         self.rewrite_stale_record(effects, view);
-        self.renew_reset(effects);
-        self.resolve_unknown_votes(effects, view);
-        self.restore_lost_certificate(effects, view);
+        if let Some(keys) = keys {
+            self.rounds.departures.finish_replay();
+            self.resolve_unknown_votes(effects, view, keys.pool_id);
+        }
+        let keys = keys.filter(|_| !self.has_unknown_votes());
         // A vote is sent only after all earlier writes, so it may share the sync of its source's
         // certificate. It would be wasted if that is about to change the chain or to be superseded.
         let proofs = match self.unwritten.back() {
@@ -424,21 +329,7 @@ impl Finality {
             }
         };
         if let Some(proofs) = proofs {
-            if let Some(reset) = &mut self.reset {
-                let (justified, round) =
-                    (proofs.state.justified, self.config.get_round(effects.now));
-                if keys.is_some() {
-                    reset.record_signing_round(justified, round);
-                }
-                reset.count_old_votes(effects, view, justified, votes);
-                self.rounds.is_reset_vote_due = reset.is_vote_due(justified, round);
-                self.rounds.is_ordinary_vote_unsafe = reset.is_ordinary_vote_unsafe(justified);
-            }
-            let reset_link =
-                (self.rounds).handle_tick(effects, proofs, view, unexecuted_slots, votes, keys);
-            if let Some((link, keys)) = reset_link.zip(keys) {
-                self.cast_reset_vote(effects, votes, link, keys);
-            }
+            (self.rounds).handle_tick(effects, proofs, view, unexecuted_slots, votes, keys);
         }
         if self.unwritten.is_empty() {
             let (mut recorded, max_index) = (self.recorded.iter(), get_max_snapshot_index(view));

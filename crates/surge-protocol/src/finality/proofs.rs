@@ -3,7 +3,6 @@
 use std::array;
 
 use surge_consensus::{Checkpoint, CheckpointCertificate, CheckpointLink, FinalityState};
-use surge_crypto::Hash32;
 
 use super::FinalityMessage;
 use crate::{ChainView, Effects, PeerId, Priority, Record};
@@ -19,10 +18,11 @@ pub(super) struct Proofs {
 }
 
 impl Proofs {
-    pub fn new(genesis_hash: Hash32) -> Self {
+    /// `first` is the first checkpoint of the era.
+    pub fn new(first: Checkpoint) -> Self {
         Self {
-            state: FinalityState::new(genesis_hash),
-            older_finalized: Checkpoint::genesis(genesis_hash),
+            state: FinalityState::from_checkpoint(first),
+            older_finalized: first,
             justified: None,
             finalized: None,
             nominated: None,
@@ -50,20 +50,6 @@ impl Proofs {
     /// Whether the round before the justified checkpoint's had a certificate too.
     pub fn has_consecutive_rounds(&self) -> bool {
         (self.justified.as_ref()).is_some_and(|certificate| certificate.link.is_finalizing())
-    }
-
-    /// Creates the reset link on `target`, which has the justified block.
-    ///
-    /// If a reset has justified that block, the link differs from that reset's in its nominee. So it
-    /// gets no vote from a pool that has missed that reset's certificate, and still consents to it.
-    pub fn create_reset_link(&self, target: Checkpoint) -> CheckpointLink {
-        let follows_plain_reset = (self.justified.as_ref())
-            .is_some_and(|proof| proof.link.is_reset() && proof.link.nominee.is_none());
-        let link = CheckpointLink::create_reset(target);
-        match follows_plain_reset {
-            true => add_reset_nominee(link),
-            false => link,
-        }
     }
 
     /// Whether a certificate on `link` would advance `older_finalized`.
@@ -124,14 +110,5 @@ impl Proofs {
                 .clone()
                 .filter(|_| !all[..index].contains(&all[index]))
         })
-    }
-}
-
-/// Returns the reset `link` with its target block as the nominee.
-pub(super) fn add_reset_nominee(link: CheckpointLink) -> CheckpointLink {
-    CheckpointLink {
-        // Protocol version 1, whose checkpoints have no state hash, has no nominees.
-        nominee: link.target.state_hash.map(|_| link.target.block),
-        ..link
     }
 }

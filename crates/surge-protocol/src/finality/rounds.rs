@@ -38,17 +38,13 @@ pub(super) struct Rounds {
     unobserved_time: Option<Timestamp>,
     /// The round of the newest certificate that the store or the signing record had at the start.
     stored_round: Round,
-    departures: DepartureDetector,
+    pub departures: DepartureDetector,
     /// In the genesis's series.
     pub cool_down_end_round: Round,
     /// The link of `open_link`'s round with its nominee, if pools in a cool-down may omit that.
     contested_link: Option<CheckpointLink>,
     /// The newest round in which this pool, or enough stake to block a quorum, omitted the nominee.
     pub cool_down_round: Option<Round>,
-    /// Whether the current round's link is [`CheckpointLink::create_reset`].
-    pub is_reset_vote_due: bool,
-    /// Whether an ordinary vote could surround one from before a reset.
-    pub is_ordinary_vote_unsafe: bool,
 }
 
 impl Rounds {
@@ -73,15 +69,11 @@ impl Rounds {
             cool_down_end_round,
             contested_link: None,
             cool_down_round: None,
-            is_reset_vote_due: false,
-            is_ordinary_vote_unsafe: false,
         }
     }
 
     /// Opens the link from the justified checkpoint to the current round. A node that does not vote
     /// for the link opens it too, in order to count and relay the votes of others.
-    ///
-    /// Returns the reset link for which the caller must cast the pool's vote, if there is one.
     pub fn handle_tick(
         &mut self,
         effects: &mut Effects,
@@ -90,11 +82,8 @@ impl Rounds {
         unexecuted_slots: &[Slot],
         votes: &mut VotePool,
         keys: Option<&PoolKeys>,
-    ) -> Option<CheckpointLink> {
-        let (state, mut reset_link) = (&proofs.state, None);
-        if keys.is_some() {
-            self.departures.finish_replay();
-        }
+    ) {
+        let state = &proofs.state;
         let majority = self.count_votes(state, view, votes);
         let certified =
             (proofs.justified.as_ref()).map(|proof| (&proof.link, &proof.certificate.signers));
@@ -139,7 +128,6 @@ impl Rounds {
             let lacks_nomination =
                 (state.nomination).is_some_and(|(round, _)| round < state.justified.round);
             self.contested_link = Some(ordinary_link)
-                .filter(|link| !link.is_reset())
                 .filter(|link| link.nominee.is_some() && (is_in_cool_down || lacks_nomination));
             self.open_link = Some((link, pool_id));
             let subject = VoteSubject::Checkpoint(link);
@@ -147,44 +135,20 @@ impl Rounds {
             for subject in self.list_subjects() {
                 votes.open_subject(effects, subject, committee.clone(), round_end, round_end);
             }
-            // Any node relays the votes of reset pools, some of which vote only every second round.
-            if votes
-                .peer_reset_round
-                .is_some_and(|reset_round| round <= reset_round + 2)
-                && let Some(block) = view.get_block(link.source.height)
-            {
-                let reset = proofs.create_reset_link(Checkpoint::from_block(block, round));
-                if let Some(committee) = get_committee(view, &reset) {
-                    votes.open_subject(
-                        effects,
-                        VoteSubject::Checkpoint(reset),
-                        committee,
-                        round_end,
-                        round_end,
-                    );
-                }
-            }
             if let Some(keys) = keys
-                && (link.is_reset() || !self.is_ordinary_vote_unsafe)
                 && self.config.get_round_start(round) > self.signing_floor
                 && self.voter.try_record_vote(&link)
             {
                 tracing::debug!(link.source.round, link.target.round, link.target.height, ?link.nominee, "voting for a checkpoint");
-                if link.is_reset() {
-                    reset_link = committee.find_seat(&keys.pool_id).map(|_| link);
-                } else {
-                    votes.cast_vote(effects, subject, keys);
-                }
+                votes.cast_vote(effects, subject, keys);
             }
         }
         // The certificate can arrive before the node opens the link.
-        let open_target =
-            (self.open_link).and_then(|(link, _)| (!link.is_reset()).then_some(link.target));
+        let open_target = self.open_link.map(|(link, _)| link.target);
         let mut targets = iter::once(state.justified).chain(open_target);
         if let Some(target) = targets.find(|target| target.round == round) {
             (self.heartbeats).open_subject(effects, view, target, votes, keys);
         }
-        reset_link
     }
 
     /// Starts a cool-down if the pool voted for the newest nomination, `certificate`, and left its
@@ -238,8 +202,7 @@ impl Rounds {
         view: &ChainView,
         votes: &VotePool,
     ) -> Option<(CheckpointLink, Bitmap)> {
-        // Until a quorum gives up the lost history, its transactions stay confirmed.
-        let (link, _) = self.open_link.filter(|(link, _)| !link.is_reset())?;
+        let (link, _) = self.open_link?;
         let (committee, round) = (get_committee(view, &link)?, link.target.round);
         if self.contested_link.is_some() && self.cool_down_round < Some(round) {
             let subject = VoteSubject::Checkpoint(omit_nominee(link));
@@ -279,7 +242,7 @@ impl Rounds {
 
     /// Counts the round of `checkpoint`, for which a majority voted, if its block is as deep here
     /// as it was for those voters, and has the state that they computed. `voters` has their link and
-    /// their seats, except for the genesis.
+    /// their seats, except for an era's first checkpoint, of which only the genesis counts.
     fn record_evidence(
         &mut self,
         checkpoint: Checkpoint,
@@ -297,7 +260,7 @@ impl Rounds {
             && self
                 .config
                 .is_deep(block, view.tip().height + unexecuted_count)
-            && voters.is_none_or(|(link, seats)| {
+            && voters.map_or(self.config.restarts().is_empty(), |(link, seats)| {
                 has_every_majority(&self.config, votes, &self.handover, block, link, seats)
             })
         {
@@ -332,11 +295,6 @@ impl Rounds {
                 .is_some_and(|block| config.is_deep(block, cutoff_height))
                 && checkpoint.snapshot_index <= max_snapshot_index
         })?;
-        if self.is_reset_vote_due {
-            let block = view.get_block(link.source.height)?;
-            let checkpoint = Checkpoint::from_block(block, round);
-            return Some((proofs.create_reset_link(checkpoint), false));
-        }
         // An adversary that withholds its blocks halves the chain's growth, so a cool-down of fixed
         // duration would permit several reversals within `security_parameter` blocks.
         let end_height = state.justified.height + timing.security_parameter;

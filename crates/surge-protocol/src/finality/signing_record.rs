@@ -1,119 +1,134 @@
-//! The signing record, which tells a node that its disk is empty or old.
+//! The signing record, which tells a node its era, and that its disk is empty or old.
 
 use minicbor::{Decode, Encode};
-use surge_consensus::{Checkpoint, CheckpointCertificate, Round};
-
-use super::ResetVotes;
-use crate::{ReadResult, Record, RecoveredState, Store};
+use surge_consensus::{Checkpoint, CheckpointCertificate, RestartStatement, Round, SignedRestart};
+use surge_crypto::{Hash32, codec};
 
 /// What a node must remember even if it loses its data directory. Drivers keep it beside the keys.
 ///
 /// A node signs and answers nothing until its chain contains the recorded checkpoints. A pool then
 /// never votes from an older source than before, and pools that all lost their disks start no
 /// second chain.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+///
+/// The default is the record of keys that have never voted.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SigningRecord {
-    /// The newest certificates that finalize, nominate and justify a block.
-    #[n(0)]
+    /// The newest certificates of the current era that finalize, nominate and justify a block.
     pub certificates: Vec<CheckpointCertificate>,
     /// The pool nominates no block before this round.
-    #[n(1)]
     pub cool_down_end_round: Round,
-    /// The round in which the operator accepted the loss of the recorded history. A certificate up
-    /// to this round counts only if the node has its target.
+    /// Whether the pool may have voted in the current era from a source that `certificates` lack.
+    pub has_unknown_votes: bool,
+    /// The restart that the operator has installed.
+    pub restart: Option<SignedRestart>,
+    /// The era of the last statement that the pool has signed. That era had not begun then.
+    pub signed_era_id: Option<Hash32>,
+}
+
+/// The encoding of a [`SigningRecord`]. Earlier releases wrote fields 2 to 8 for a reset.
+#[derive(Default, Encode, Decode)]
+struct StoredRecord {
+    #[n(0)]
+    certificates: Vec<CheckpointCertificate>,
+    #[n(1)]
+    cool_down_end_round: Round,
     #[n(2)]
-    pub reset_round: Option<Round>,
-    /// The newest certificate that the reset gave up. The pool may have voted from its target, so it
-    /// casts only reset votes while its justified checkpoint is of an earlier round. If the record was
-    /// missing or corrupt, it is `None` until the pool has a certificate that is provably newer than
-    /// the reset, and then that one.
+    reset_round: Option<Round>,
+    /// A certificate that is as new as every source from which the pool voted before the reset.
     #[n(3)]
-    pub lost_certificate: Option<Box<CheckpointCertificate>>,
-    /// `Some(true)` if `certificates` may precede the reset whatever their rounds. Without this field,
-    /// a certificate after `reset_round` marks the reset as completed.
+    lost_certificate: Option<CheckpointCertificate>,
+    /// Present if a round after `reset_round` does not show that a certificate is that new.
     #[n(4)]
-    pub has_vote_limit: Option<bool>,
-    /// A certificate after this round ends the pool's reset votes. It is before `reset_round` if the
-    /// clock was ahead during the reset, and defaults to that.
-    #[n(5)]
-    pub vote_end_round: Option<Round>,
-    /// `reset_round` plus the rounds for which the pool ran before its reset expired. Defaults to `reset_round`.
-    #[n(6)]
-    pub renewal_round: Option<Round>,
-    /// The pool's reset votes while `has_vote_limit` is set. A certificate on one of them ends the limit.
-    #[n(7)]
-    pub reset_votes: Option<ResetVotes>,
-    /// The newest certificate on a reset link. It outlasts a later reset, in which it ends the reset
-    /// votes of the pools that missed it.
-    #[n(8)]
-    pub reset_certificate: Option<Box<CheckpointCertificate>>,
+    has_vote_limit: Option<bool>,
+    #[n(9)]
+    has_unknown_votes: Option<bool>,
+    #[n(10)]
+    restart: Option<SignedRestart>,
+    #[n(11)]
+    signed_era_id: Option<Hash32>,
+}
+
+impl StoredRecord {
+    /// Returns whether a reset has deleted certificates that no recorded one supersedes.
+    fn has_incomplete_reset(&self) -> bool {
+        let rounds = self
+            .certificates
+            .iter()
+            .map(|proof| proof.link.target.round);
+        let newest_round = rounds.max();
+        match &self.lost_certificate {
+            _ if self.reset_round.is_none() => false,
+            Some(lost) => newest_round < Some(lost.link.target.round),
+            None => self.has_vote_limit.is_some() || newest_round <= self.reset_round,
+        }
+    }
 }
 
 impl SigningRecord {
-    /// Forgets the certificates and the cool-down. With `loss_round`, it also gives up every other
-    /// certificate up to that round whose block the node lacks.
-    pub fn reset_history(&mut self, loss_round: Option<Round>) {
-        // Certificates from before an earlier reset do not reveal what that one forgot.
-        let forgotten = (self.certificates.iter())
-            .filter(|_| loss_round.is_some() && !self.has_unknown_votes());
-        let newest = (forgotten.chain(self.lost_certificate.as_deref()))
-            .max_by_key(|certificate| certificate.link.target.round);
-        let newest_round = newest.map(|certificate| certificate.link.target.round);
-        *self = Self {
-            reset_round: loss_round.map_or(self.reset_round, |round| newest_round.max(Some(round))),
-            lost_certificate: newest.cloned().map(Box::new),
-            vote_end_round: self.vote_end_round.filter(|_| loss_round.is_none()),
-            renewal_round: self.renewal_round.filter(|_| loss_round.is_none()),
-            reset_votes: self.reset_votes.take().filter(|_| loss_round.is_none()),
-            reset_certificate: self.reset_certificate.take(),
+    /// Creates the record of a node whose own is missing.
+    pub fn with_unknown_votes() -> Self {
+        Self {
+            has_unknown_votes: true,
             ..Self::default()
-        };
+        }
     }
 
-    /// Returns whether no certificate bounds the sources from which the pool voted before a reset.
-    pub(super) fn has_unknown_votes(&self) -> bool {
-        self.reset_round.is_some() && self.find_source_bound().is_none()
-    }
-
-    /// Returns a certificate that is as new as every source from which the pool voted before a reset.
-    pub(super) fn find_source_bound(&self) -> Option<&CheckpointCertificate> {
-        self.lost_certificate.as_deref().or_else(|| {
-            let reset_round = self.reset_round.filter(|_| self.has_vote_limit.is_none())?;
-            (self.certificates.iter()).find(|proof| proof.link.target.round > reset_round)
+    /// Decodes the record of this or any earlier release.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
+        let stored: StoredRecord = codec::decode(bytes)?;
+        Ok(Self {
+            has_unknown_votes: stored.has_unknown_votes.is_some() || stored.has_incomplete_reset(),
+            certificates: stored.certificates,
+            cool_down_end_round: stored.cool_down_end_round,
+            restart: stored.restart,
+            signed_era_id: stored.signed_era_id,
         })
     }
 
-    /// Removes from `recovered` the certificates of the history that a reset gave up. Returns the
-    /// records that delete them from `store`, which would otherwise serve them to peers.
-    pub fn discard_lost_certificates(
-        &self,
-        recovered: &mut RecoveredState,
-        store: &dyn Store,
-    ) -> ReadResult<Vec<Record>> {
-        if (recovered.justified.as_ref())
-            .is_some_and(|proof| self.is_lost(recovered, proof.link.target))
-        {
-            recovered.justified = None;
-        }
-        let mut records = Vec::new();
-        while let Some(proof) = &recovered.finalized
-            && self.is_lost(recovered, proof.link.source)
-        {
-            let height = proof.link.source.height;
-            records.push(Record::DeleteFinalityProof(height));
-            recovered.finalized = store.get_finality_proof(height - 1)?;
-        }
-        Ok(records)
+    pub fn to_bytes(&self) -> Vec<u8> {
+        codec::encode(&StoredRecord {
+            certificates: self.certificates.clone(),
+            cool_down_end_round: self.cool_down_end_round,
+            has_unknown_votes: self.has_unknown_votes.then_some(true),
+            restart: self.restart.clone(),
+            signed_era_id: self.signed_era_id,
+            ..StoredRecord::default()
+        })
     }
 
-    /// Returns whether `checkpoint` precedes a reset, and the store lacks its block.
-    pub(super) fn is_lost(&self, recovered: &RecoveredState, checkpoint: Checkpoint) -> bool {
-        Some(checkpoint.round) <= self.reset_round
-            && checkpoint.height > recovered.confirmed.height
-            && (recovered.headers.iter()).all(|header| header.hash() != checkpoint.block)
+    /// Returns the installed statements, oldest first.
+    pub fn restarts(&self) -> &[RestartStatement] {
+        (self.restart.as_ref()).map_or(&[], |restart| &restart.statements)
     }
 
-    /// Returns the highest finalized checkpoint.
+    /// Moves the record to the newest era of `restart`. If it is in that era already, it keeps its
+    /// certificates.
+    ///
+    /// Returns false, and changes nothing, if `restart` lacks an installed statement. A pool that
+    /// returned to an era would have forgotten its votes there.
+    #[must_use]
+    pub fn install_restart(&mut self, restart: SignedRestart) -> bool {
+        if !restart.statements.starts_with(self.restarts()) {
+            return false;
+        }
+        if let [earlier @ .., last] = &restart.statements[..]
+            && restart.statements != self.restarts()
+        {
+            // The pool may have voted in the new era with a record that it has lost since. A complete
+            // record rules that out, unless it was completed because an earlier era had not begun.
+            let begins_last = (earlier.iter()).all(|other| other.first_slot <= last.first_slot);
+            let is_complete = self.signed_era_id == Some(last.compute_era_id())
+                || !self.has_unknown_votes && begins_last;
+            *self = Self {
+                has_unknown_votes: !is_complete,
+                ..Self::default()
+            };
+        }
+        self.restart = Some(restart);
+        true
+    }
+
+    /// Returns the highest finalized checkpoint of a certificate.
     pub fn find_finalized(&self) -> Option<Checkpoint> {
         let links = self.certificates.iter().map(|certificate| certificate.link);
         let sources = links

@@ -1,61 +1,27 @@
-//! Limits the votes of a pool that was reset without a readable signing record.
+//! Withholds the checkpoint votes of a pool that has no signing record.
 //!
-//! The pool may have voted from a source of any round. Its clock may be behind, so a certificate's
-//! round does not show that it is newer than those votes. Only one that depends on a signature from
-//! after the reset is.
+//! The pool may have voted from a source of any round, and its peers may all be behind. It votes
+//! again only from a source that is provably as new as each of those.
 
-use minicbor::{Decode, Encode};
-use surge_consensus::{BlockHash, Checkpoint, CheckpointLink, Header, Height, Round};
+use surge_consensus::{BlockHash, ChainConfig, CheckpointLink, Header, Height, Timestamp};
+use surge_ledger::PoolId;
 
-use super::history_filter::is_in_view;
+use super::{get_committee, history_filter::is_in_view};
 use crate::ChainView;
 
-/// Bounds the size of the signing record. A restart or another justified block starts a new range.
-const MAX_VOTE_RANGE_COUNT: usize = 32;
-
-/// The reset links that a pool has signed since its reset.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub struct ResetVotes {
-    /// The first round and the last target of each range of consecutive rounds with one block.
-    #[n(0)]
-    ranges: Vec<(Round, Checkpoint)>,
-}
-
-impl ResetVotes {
-    pub(super) fn record_vote(&mut self, target: Checkpoint) {
-        let round = target.round.saturating_sub(1);
-        match self.ranges.last_mut() {
-            Some((_, last)) if *last == (Checkpoint { round, ..target }) => *last = target,
-            _ => self.ranges.push((target.round, target)),
-        }
-        if self.ranges.len() > MAX_VOTE_RANGE_COUNT {
-            self.ranges.remove(0);
-        }
-    }
-
-    fn contains(&self, link: &CheckpointLink) -> bool {
-        let round = link.target.round;
-        self.ranges.iter().any(|&(first_round, last)| {
-            (first_round..=last.round).contains(&round)
-                && link.is_reset()
-                && link.target == (Checkpoint { round, ..last })
-        })
-    }
-}
-
-/// Finds the certificate that ends the limit.
 #[derive(Debug)]
 pub(super) struct UnknownVotes {
-    pub reset_votes: ResetVotes,
+    /// The time at which the process started.
+    start_time: Timestamp,
     /// The unconfirmed blocks that this process forged. Each has a randomized leader proof, so no
     /// earlier process can have forged the same one.
     forged_blocks: Vec<(Height, BlockHash)>,
 }
 
 impl UnknownVotes {
-    pub fn new(reset_votes: ResetVotes) -> Self {
+    pub fn new(start_time: Timestamp) -> Self {
         Self {
-            reset_votes,
+            start_time,
             forged_blocks: Vec::new(),
         }
     }
@@ -65,14 +31,39 @@ impl UnknownVotes {
         self.forged_blocks.push((header.height, header.hash()));
     }
 
-    /// Returns whether the certificate on `link` was completed after the reset: `link` is in
-    /// `reset_votes`, or its target descends from a block that this process forged.
-    pub fn is_after_reset(&self, view: &ChainView, link: &CheckpointLink) -> bool {
-        let is_justified = |&(height, hash): &(Height, BlockHash)| {
-            height <= link.target.height
-                && (view.get_block(height)).is_some_and(|block| block.hash == hash)
+    /// Returns whether no earlier vote of the pool has a source after the target of `justified`.
+    /// The node must be permitted to sign at `now`, so that its peers have checked its clock.
+    ///
+    /// Only a justified own block shows that without the clock. The other two cases serve a pool
+    /// whose first votes the quorum may need before it can justify a block: at the start of an era,
+    /// and before the pool gets a seat.
+    pub fn is_resolved(
+        &self,
+        config: &ChainConfig,
+        view: &ChainView,
+        justified: Option<&CheckpointLink>,
+        pool_id: PoolId,
+        now: Timestamp,
+    ) -> bool {
+        let has_own_block = |link: &CheckpointLink| {
+            self.forged_blocks.iter().any(|&(height, hash)| {
+                height <= link.target.height
+                    && (view.get_block(height)).is_some_and(|block| block.hash == hash)
+            })
         };
-        self.reset_votes.contains(link)
-            || is_in_view(view, link.target) && self.forged_blocks.iter().any(is_justified)
+        let is_current_without_seat = |link: &CheckpointLink| {
+            let round_start = config.get_round_start(link.target.round);
+            (self.start_time < round_start && round_start <= now)
+                && !config.has_round_ended(link.target.round, 1, now)
+                && get_committee(view, link)
+                    .is_some_and(|committee| committee.find_seat(&pool_id).is_none())
+        };
+        // No pool votes in the round in which the era begins.
+        config.get_round_start(config.get_current_round(&view.confirmed, now))
+            <= config.get_slot_start(config.get_era_first_slot())
+            || justified.is_some_and(|link| {
+                is_in_view(view, link.target)
+                    && (has_own_block(link) || is_current_without_seat(link))
+            })
     }
 }

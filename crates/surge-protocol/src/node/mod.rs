@@ -51,6 +51,9 @@ pub struct Node {
 
 impl Node {
     /// Creates an unsynced node from what its store and its signing record held at `now`.
+    ///
+    /// `config` must have the restarts of `signing_record`, and `recovered` must have
+    /// [entered their era](RecoveredState::enter_era).
     pub fn new(
         config: Arc<ChainConfig>,
         settings: NodeSettings,
@@ -60,9 +63,13 @@ impl Node {
         now: Timestamp,
     ) -> Self {
         // The start time protects a node that lost its disk, and the disk one whose clock stepped back.
-        let signing_floor = recovered
+        let own_floor = recovered
             .last_signed_slot
             .map_or(now, |slot| now.max(config.get_slot_start(slot + 1)));
+        let signing_floor = match config.restarts().last() {
+            Some(restart) => own_floor.max(config.get_slot_start(restart.first_slot)),
+            None => own_floor,
+        };
         let parameters = &recovered.confirmed.praos.context().parameters;
         let limits = ProtocolLimits::new(&config, parameters, &settings);
         let mut effects = Effects::new(now, settings.random_seed, limits);
@@ -70,7 +77,12 @@ impl Node {
             height: checkpoint.height,
             hash: checkpoint.block,
         });
+        let restart_block = config.restarts().last().map(|restart| ChainPoint {
+            height: restart.height,
+            hash: restart.block,
+        });
         let required_blocks = [
+            (HistorySource::RestartStatement, restart_block),
             (
                 HistorySource::TrustedCheckpoint,
                 settings.trusted_checkpoint,
@@ -120,7 +132,7 @@ impl Node {
         }
         Self {
             clock: Clock::new(now),
-            own_blocks: OwnBlocks::new(config.get_slot(signing_floor)),
+            own_blocks: OwnBlocks::new(config.get_slot(own_floor)),
             health: Health::new(
                 config.clone(),
                 keys.node_key.public_key(),
@@ -159,12 +171,14 @@ impl Node {
             .run_periodic_checks(effects, tip, self.pool_keys.as_ref(), has_pending_before);
         let problems = [
             self.clock.find_problem(),
+            self.finality.check_restart(effects.now, self.chain.view()),
             (self.chain.has_state_mismatch())
                 .then_some(crate::Problem::StateHashMismatch)
                 .or_else(|| self.finality.find_problem(self.chain.view())),
             self.sync.get_problem(),
             self.finality.find_cool_down(),
-            self.finality.find_expired_reset(effects.now),
+            (self.pool_keys.is_some() && self.finality.has_unknown_votes())
+                .then_some(Problem::SigningRecordMissing),
             self.own_blocks.find_problem(effects.now),
             self.own_blocks.find_future_signature(&self.config, effects),
             self.sync.backfill.find_problem(effects),

@@ -123,6 +123,7 @@ fn prevents_everything(problem: &Problem) -> bool {
             | Problem::BlocksUnavailable(_)
             | Problem::HistoryMissing(..)
             | Problem::HistoryConflict(..)
+            | Problem::RestartStatementInvalid(_)
             | Problem::EventLoopStalled
     )
 }
@@ -155,6 +156,7 @@ fn prevents_sync(problem: &Problem) -> bool {
             problem,
             Problem::Behind
                 | Problem::BlocksWithheld(_)
+                | Problem::EraNotStarted(_)
                 | Problem::NoMajorityEvidence
                 | Problem::StateHashMismatch
         )

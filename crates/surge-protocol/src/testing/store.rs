@@ -13,6 +13,7 @@ use surge_consensus::{
     AnnouncementId, AppliedBlock, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink,
     Header, Height, ValidatedEb, VoteSubject, testing::TestNetwork, verify_snapshot_blocks,
 };
+use surge_crypto::Hash32;
 use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
 
 use crate::{
@@ -36,6 +37,7 @@ pub struct MemoryStore {
     pub admissions: BTreeMap<TransactionId, Admission>,
     /// The admissions for which every read fails.
     pub unreadable_ids: Vec<TransactionId>,
+    pub era_id: Option<Hash32>,
     pub justified: Option<CheckpointCertificate>,
     pub finalized: BTreeMap<Height, CheckpointCertificate>,
     /// The reads up to and including the one that fails, or 0.
@@ -94,6 +96,10 @@ impl MemoryStore {
                         data.height,
                         transactions.iter().map(|transaction| transaction.id()),
                     );
+                }
+                Record::Era { id, height } => {
+                    (self.era_id, self.justified) = (Some(id), None);
+                    self.headers.retain(|header| header.height <= height);
                 }
                 Record::Justified(proof) => self.justified = Some(proof),
                 Record::DeleteFinalityProof(height) => _ = self.finalized.remove(&height),

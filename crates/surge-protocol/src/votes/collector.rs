@@ -83,20 +83,15 @@ impl Collector {
             return None;
         }
         let SubjectContext {
-            genesis_hash,
+            era_id,
             subject,
             committee,
         } = &self.context;
-        let seat = committee.find_seat(&keys.pool_id)?;
-        let public_key = committee.get_voting_key(seat.into())?;
-        let key = keys
-            .voting_keys
-            .iter()
-            .find(|key| key.public_key() == *public_key)?;
+        let (seat, key) = committee.find_voter(keys)?;
         self.has_voted = true;
         Some(Vote {
             seat,
-            signature: subject.sign(genesis_hash, key),
+            signature: subject.sign(era_id, key),
         })
     }
 

@@ -38,7 +38,7 @@ pub(super) enum Outcome {
 /// Everything that determines whether a vote or certificate on one subject is valid.
 #[derive(Clone, Debug)]
 pub(super) struct SubjectContext {
-    pub genesis_hash: Hash32,
+    pub era_id: Hash32,
     pub subject: VoteSubject,
     pub committee: Arc<Committee>,
 }
@@ -77,12 +77,12 @@ impl SubjectContext {
 
     /// Verifies a certificate from a peer.
     pub fn into_certificate_job(self, certificate: Certificate) -> Job {
-        let key = codec::encode(&(self.genesis_hash, self.subject, &certificate));
+        let key = codec::encode(&(self.era_id, self.subject, &certificate));
         let job = self.into_job(
             "verify_certificate",
             cost::VERIFY_CERTIFICATE,
             |context, _| match certificate.verify(
-                &context.genesis_hash,
+                &context.era_id,
                 &context.subject,
                 &context.committee,
             ) {
@@ -117,11 +117,11 @@ impl SubjectContext {
         cache: &VoteCache,
         mut votes: Vec<Vote>,
     ) -> Result<(), CertificateError> {
-        let digest = self.subject.compute_digest(&self.genesis_hash);
+        let digest = self.subject.compute_digest(&self.era_id);
         cache.remove_known(&digest, &mut votes);
         votes.sort_unstable();
         votes.dedup();
-        verify_votes(&self.genesis_hash, &self.subject, &self.committee, &votes)?;
+        verify_votes(&self.era_id, &self.subject, &self.committee, &votes)?;
         cache.insert(digest, votes);
         Ok(())
     }

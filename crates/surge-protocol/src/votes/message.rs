@@ -52,15 +52,3 @@ pub enum VoteMessage {
 }
 
 impl VersionedMessage for VoteMessage {}
-
-impl VoteMessage {
-    pub(super) fn get_subject(&self) -> &VoteSubject {
-        match self {
-            Self::OwnVote { subject, .. }
-            | Self::VoteRequest { subject, .. }
-            | Self::Votes { subject, .. }
-            | Self::CertificateRequest { subject }
-            | Self::Certificate { subject, .. } => subject,
-        }
-    }
-}

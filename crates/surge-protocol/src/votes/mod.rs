@@ -86,8 +86,6 @@ pub struct VotePool {
     flood_sources: BTreeMap<(Timestamp, BlockHash), Option<PeerId>>,
     /// Own votes that are not yet durable, in ticket order.
     unwritten_votes: Vec<(WriteTicket, VoteSubject, Vote)>,
-    /// The last round in which a peer sent a message about a reset link.
-    pub(crate) peer_reset_round: Option<Round>,
     events: VecDeque<VoteEvent>,
     next_sweep_time: Timestamp,
     counters: Counters,
@@ -104,7 +102,6 @@ impl VotePool {
             certificates: BTreeMap::new(),
             flood_sources: BTreeMap::new(),
             unwritten_votes: Vec::new(),
-            peer_reset_round: None,
             events: VecDeque::new(),
             next_sweep_time: Timestamp::default(),
             counters: Counters::default(),
@@ -145,7 +142,7 @@ impl VotePool {
             return;
         }
         let context = SubjectContext {
-            genesis_hash: self.config.genesis_hash,
+            era_id: self.config.get_era_id(),
             subject,
             committee,
         };
@@ -291,9 +288,6 @@ impl VotePool {
     pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: VoteMessage) {
         if !self.peers.contains(peer) {
             return;
-        }
-        if matches!(message.get_subject(), VoteSubject::Checkpoint(link) if link.is_reset()) {
-            self.peer_reset_round = Some(self.config.get_round(effects.now));
         }
         match message {
             VoteMessage::OwnVote { subject, vote } => {

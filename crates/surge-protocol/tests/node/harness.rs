@@ -38,9 +38,13 @@ pub struct Harness {
     pub held_validations: Option<Vec<surge_protocol::Job>>,
     pub readiness: Readiness,
     pub signing_record: SigningRecord,
-    last_signed_slot: Option<Slot>,
+    pub last_signed_slot: Option<Slot>,
     /// The links for which the node has voted.
     pub voted_links: Vec<CheckpointLink>,
+    /// The vote on the last of `voted_links`.
+    pub last_vote: Option<Vote>,
+    /// The source height of each reply to a `ProofRequest`.
+    pub served_proof_heights: Vec<Option<Height>>,
     pub now: Timestamp,
     /// Takes effect at the next restart.
     pub settings: NodeSettings,
@@ -90,12 +94,13 @@ fn create_node(
         committed_ebs: disk.committed_ebs.clone(),
         backfill_heights: disk.backfill_heights.clone(),
         admissions: disk.admissions.values().cloned().collect(),
+        era_id: disk.era_id,
         justified: disk.justified.clone(),
         finalized: disk.finalized.values().next_back().cloned(),
         last_signed_slot,
         ..RecoveredState::from_genesis(network.genesis_block.clone())
     };
-    let records = signing_record.discard_lost_certificates(&mut recovered, disk);
+    let records = recovered.enter_era(&network.config, disk);
     disk.write_records(records.unwrap());
     Node::new(
         network.config.clone(),
@@ -160,6 +165,8 @@ impl Harness {
             readiness: Readiness::default(),
             signing_record: SigningRecord::default(),
             voted_links: Vec::new(),
+            last_vote: None,
+            served_proof_heights: Vec::new(),
             served_outcomes: Vec::new(),
             network,
             view,
@@ -196,6 +203,12 @@ impl Harness {
         );
         self.readiness = Readiness::default();
         self.connect_peer(tip);
+    }
+
+    /// Gives the scripted peer an empty data server with the current `network.config`.
+    pub fn replace_server(&mut self) {
+        let view = ChainView::new(self.network.genesis_block.clone());
+        self.server = Diffusion::new(self.network.config.clone(), &create_settings(), view.into());
     }
 
     /// Signs a child of `parent` for a slot that has not begun.
@@ -463,10 +476,11 @@ impl Harness {
                     if let Record::Signed { slot, bytes, .. } = record {
                         if let Ok(votes::VoteMessage::OwnVote {
                             subject: VoteSubject::Checkpoint(link),
-                            ..
+                            vote,
                         }) = surge_crypto::codec::decode(bytes)
                         {
                             self.voted_links.push(link);
+                            self.last_vote = Some(vote);
                         }
                         self.last_signed_slot = self.last_signed_slot.max(Some(*slot));
                     }
@@ -526,6 +540,10 @@ impl Harness {
                 let message = FinalityMessage::Proof(proof.map(Box::new)).into();
                 return Some(Event::Message { peer, message });
             }
+            Output::Send {
+                message: Message::Finality(FinalityMessage::Proof(proof)),
+                ..
+            } => (self.served_proof_heights).push(proof.map(|proof| proof.link.source.height)),
             Output::Send {
                 message: Message::Chain(message),
                 peer,

@@ -6,31 +6,9 @@ use surge_protocol::{ChainPoint, finality::SigningRecord};
 use crate::{
     confirmation::{certify_link, create_proof},
     harness::{Harness, create_status},
-    history_reset::reset_node,
     nomination::{certify_last_vote, vote_for_first_nominee},
     sync_status::create_confirmed_chain,
 };
-
-#[test]
-#[should_panic(expected = "the pool signed two links in one round")]
-fn pool_without_disk_and_signing_record_casts_no_conflicting_vote_after_a_clock_step() {
-    let (mut harness, blocks) = create_confirmed_chain();
-    let restart_time = harness.now;
-    harness.run_rounds(3);
-    let first_link = *harness.voted_links.last().unwrap();
-    assert_eq!(first_link.source.block, blocks[2].hash);
-
-    // The only peer claims an empty chain, and reports no time.
-    (harness.now, harness.signing_record) = (restart_time, SigningRecord::default());
-    harness.voted_links.clear();
-    harness.restart_node(false, ChainPoint::from(&*harness.network.genesis_block));
-    harness.run_rounds(3);
-    assert!(
-        (harness.voted_links.iter())
-            .all(|link| link.target.round != first_link.target.round || *link == first_link),
-        "the pool signed two links in one round"
-    );
-}
 
 #[test]
 #[should_panic(expected = "the pool nominates no block")]
@@ -43,25 +21,6 @@ fn pool_that_a_partition_cut_off_from_a_certificate_nominates_again() {
     assert!(
         (0..12).any(|_| certify_last_vote(&mut harness).nominee.is_some()),
         "the pool nominates no block"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the node waits for the lost block")]
-fn new_node_joins_a_reset_chain_although_a_peer_sends_a_lost_certificate() {
-    let (mut harness, _, lost_proof) = reset_node();
-    harness.run_rounds(1);
-    let fork = harness.create_fork(&harness.get_tip(), 3);
-    harness.signing_record = SigningRecord::default();
-    harness.restart_node(false, ChainPoint::from(&*fork[2]));
-    harness.send_message(create_status(Some(lost_proof)));
-    for _ in 0..12 {
-        harness.run_rounds(1);
-        harness.finalize_block(&fork[0]);
-    }
-    assert!(
-        harness.readiness.is_ready(),
-        "the node waits for the lost block"
     );
 }
 
@@ -79,7 +38,7 @@ fn node_without_disk_and_with_a_late_clock_takes_no_old_certificate_as_evidence(
     assert_eq!(harness.view.confirmed.height, 8);
 
     // The only peer serves the old chain, and reports no time.
-    (harness.now, harness.signing_record) = (restart_time, SigningRecord::default());
+    (harness.now, harness.signing_record) = (restart_time, SigningRecord::with_unknown_votes());
     harness.restart_node(false, ChainPoint::from(&*blocks[4]));
     harness.run_rounds(1);
     harness.send_message(create_status(Some(old_certificate)));
@@ -144,52 +103,6 @@ fn node_catches_up_from_pruned_peers_across_two_epoch_boundaries() {
 }
 
 #[test]
-#[should_panic(expected = "the pool left a block that its vote may have justified")]
-fn reset_pool_of_version_1_does_not_return_after_it_voted_for_a_new_block() {
-    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
-        genesis.consensus.confirmation_depth = 2;
-        genesis.parameters.protocol_version = surge_ledger::ProtocolVersion::V1;
-        genesis.parameters.ledger.execution = None;
-        genesis.parameters.work = None;
-    });
-    let genesis = harness.get_tip();
-    harness.run_rounds(3);
-    let lost = harness.create_fork(&genesis, 5);
-    let round = harness.network.config.get_round(harness.now);
-    let lost_proof = create_proof(&harness.network, &lost[2], round - 1, 2);
-    harness.signing_record.reset_history(Some(round));
-    harness.restart_node(false, ChainPoint::from(&*genesis));
-    let fork = harness.create_fork(&genesis, 8);
-    harness.announce_tip(&fork[7]);
-    harness.run_rounds(2);
-    assert!(certify_last_vote(&mut harness).target.height > 0);
-
-    harness.restart_node(true, ChainPoint::from(&*lost[4]));
-    harness.send_message(create_status(Some(lost_proof)));
-    harness.run_rounds(5);
-    assert!(
-        harness.view.confirmed.height == 0,
-        "the pool left a block that its vote may have justified"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the pool voted from an older source")]
-fn pool_without_disk_and_signing_record_casts_no_surrounding_vote() {
-    let (mut harness, _) = create_confirmed_chain();
-    harness.run_rounds(1);
-    harness.signing_record = SigningRecord::default();
-    harness.restart_node(false, ChainPoint::from(&*harness.network.genesis_block));
-    harness.run_rounds(3);
-    assert!(
-        harness
-            .voted_links
-            .is_sorted_by_key(|link| link.source.round),
-        "the pool voted from an older source"
-    );
-}
-
-#[test]
 #[should_panic(expected = "the pool nominates no block")]
 fn pool_that_missed_a_certificate_in_a_crash_nominates_again_after_a_partition() {
     let (mut harness, blocks, link) = vote_for_first_nominee();
@@ -211,5 +124,20 @@ fn pool_that_missed_a_certificate_in_a_crash_nominates_again_after_a_partition()
     assert!(
         (0..12).any(|_| certify_last_vote(&mut harness).nominee.is_some()),
         "the pool nominates no block"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the pool voted from an older source")]
+fn pool_with_an_old_disk_and_an_old_signing_record_casts_no_surrounding_vote() {
+    let (mut harness, _) = create_confirmed_chain();
+    harness.run_rounds(1);
+    // The record as it was before the first certificate.
+    harness.signing_record = SigningRecord::default();
+    harness.restart_node(false, ChainPoint::from(&*harness.network.genesis_block));
+    harness.run_rounds(3);
+    assert!(
+        (harness.voted_links).is_sorted_by_key(|link| link.source.round),
+        "the pool voted from an older source"
     );
 }

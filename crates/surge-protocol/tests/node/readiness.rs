@@ -134,7 +134,7 @@ fn trusted_checkpoint_is_blamed_only_if_no_peer_has_its_block() {
         harness.run_for_ms(5_000);
         assert_eq!(harness.readiness.problems(), [Problem::CatchingUp]);
         harness.run_for_ms(60_000);
-        assert!(!expected.to_string().contains("reset-signing-record"));
+        assert!(!expected.to_string().contains("surge restart"));
         assert_eq!(harness.readiness.problems(), [expected]);
     }
 }

@@ -28,6 +28,7 @@ fn require_block(harness: &mut Harness, source: HistorySource, block: &AppliedBl
         HistorySource::TrustedCheckpoint => {
             harness.settings.trusted_checkpoint = Some(block.into())
         }
+        HistorySource::RestartStatement => unreachable!("restart.rs covers it"),
         HistorySource::SigningRecord => {
             harness.signing_record.certificates = vec![create_current_proof(harness, block)]
         }

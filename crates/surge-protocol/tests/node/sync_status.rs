@@ -73,7 +73,7 @@ impl Harness {
             seat: (self.get_tip().praos.get_committee(snapshot_index).unwrap())
                 .find_seat(&keys.pool_id)
                 .unwrap(),
-            signature: subject.sign(&self.network.config.genesis_hash, &keys.voting_keys[0]),
+            signature: subject.sign(&self.network.config.get_era_id(), &keys.voting_keys[0]),
         };
         self.send_message(VoteMessage::OwnVote { subject, vote });
         self.run_for_ms(1_000);
@@ -249,10 +249,7 @@ fn quorum_cannot_replace_a_recorded_or_trusted_block() {
         };
         let cause = harness.readiness.check_ready().unwrap_err();
         assert_eq!(cause, Problem::HistoryConflict(source, 3));
-        assert_eq!(
-            cause.to_string().contains("reset-signing-record"),
-            !is_trusted
-        );
+        assert_eq!(cause.to_string().contains("surge restart"), !is_trusted);
         harness.announce_tip(&fork[2]);
         for name in ["invalid_blocks_total", "peer_bans_total"] {
             assert_eq!(harness.get_metric(name, None), 0, "{name}");

@@ -43,7 +43,7 @@ impl BatchBuilder<'_> {
             &mut self.writer.stake_snapshots,
         );
         self.end_leases(target);
-        self.remove_headers(target.height);
+        self.remove_headers(..=target.height);
         self.writer.history_gap.add_snapshot_import(import);
         self.store_history_gap();
         Ok(())

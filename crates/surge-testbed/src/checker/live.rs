@@ -41,12 +41,17 @@ pub async fn check_live_chain(
     let statuses = try_join_all(apis.iter().map(wait_for_backfill))
         .await
         .context("cannot read a node's status")?;
+    ensure!(
+        (statuses.windows(2)).all(|pair| pair[0].0.restarts == pair[1].0.restarts),
+        "the nodes have installed different restart statements"
+    );
     for (api, (status, has_progressed)) in apis.iter().zip(statuses) {
         ensure!(
             status.genesis_hash == genesis_hash,
             "a node has genesis {}; expected {genesis_hash}",
             status.genesis_hash
         );
+        replay.set_restarts(&status.restarts)?;
         if status.backfill_block_count == 0 {
             sources.push((api, status.confirmed.height as usize));
         } else if !has_progressed && record.is_some() {

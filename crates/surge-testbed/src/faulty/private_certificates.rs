@@ -34,7 +34,7 @@ impl<B> PrivateCertificates<B> {
         );
         let committee = &context.view.as_ref()?.tip().praos.context().committee;
         for keys in self.colluders.values().flat_map(|keys| &keys.pool) {
-            let signature = subject.sign(&context.config.genesis_hash, &keys.voting_keys[0]);
+            let signature = subject.sign(&context.config.get_era_id(), &keys.voting_keys[0]);
             let vote = Vote {
                 seat: committee.find_seat(&keys.pool_id)?,
                 signature,

@@ -123,15 +123,17 @@ impl NetworkLayout<'_> {
         nodes: impl IntoIterator<Item = usize>,
     ) -> Result<Arc<ChainConfig>> {
         let genesis = plan.create_genesis(start_time_s);
+        let chain = genesis.build_config()?;
         self.write_genesis(&genesis)?;
         for index in nodes {
             self.write_node(
+                &chain,
                 index,
                 &plan.nodes[index].keys,
                 &plan.list_wrapper_faults(index),
             )?;
         }
-        Ok(genesis.build_config()?)
+        Ok(chain)
     }
 
     /// Writes the genesis file that all configurations name.
@@ -145,9 +147,10 @@ impl NetworkLayout<'_> {
         write_json(&path, genesis)
     }
 
-    /// Writes the keys and the configuration of node `index`, and the faults that it must run.
+    /// Writes the keys, the signing record and the configuration of node `index`, and the faults that it must run.
     pub fn write_node(
         &self,
+        chain: &ChainConfig,
         index: usize,
         keys: &NodeKeys,
         wrapper_faults: &[FaultRecord],
@@ -156,10 +159,11 @@ impl NetworkLayout<'_> {
         let write_files = || -> Result<()> {
             fs::create_dir_all(&files.directory)?;
             surge_node::write_keys(&files.directory.join(KEYS_FILE), keys)?;
-            replace_file(
-                &files.config_file,
-                toml::to_string(&self.create_config(index))?.as_bytes(),
-            )?;
+            let mut config = self.create_config(index);
+            replace_file(&files.config_file, toml::to_string(&config)?.as_bytes())?;
+            config.keys_file = files.directory.join(KEYS_FILE);
+            surge_node::SigningRecordFile::new(&config, chain)
+                .install_record(&config, &Default::default())?;
             if !wrapper_faults.is_empty() {
                 write_json(&files.faults_file, &wrapper_faults)?;
             }

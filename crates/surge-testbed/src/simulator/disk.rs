@@ -83,7 +83,9 @@ impl Disk {
             Record::PeerAddresses(addresses) => self.peer_addresses = addresses,
             Record::BackfillHeights(heights) => self.backfill_heights = heights,
             Record::Justified(certificate) => self.justified = Some(certificate),
-            Record::DeleteFinalityProof(height) => _ = self.finality_proofs.remove(&height),
+            Record::DeleteFinalityProof(_) | Record::Era { .. } => {
+                unreachable!("no scenario installs a restart statement")
+            }
             Record::Finalized(certificate) => {
                 self.finality_proofs
                     .insert(certificate.link.source.height, certificate);
@@ -102,6 +104,7 @@ impl Disk {
         confirmed.endorser_blocks.clear();
         RecoveredState {
             confirmed: Arc::new(confirmed),
+            era_id: None,
             headers: self.headers.values().cloned().collect(),
             committed_ebs: self
                 .committed_ebs

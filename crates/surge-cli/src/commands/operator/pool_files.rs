@@ -102,7 +102,10 @@ impl PoolDirectory {
         surge_storage::create_directory_tree(&self.dir)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;
         let cold_key = self.create_offline_key(KeyRole::Cold)?;
-        self.create_node_keys(CertifiedKesKey::generate(&cold_key, 0, kes_period), None)
+        let kes_key = CertifiedKesKey::generate(&cold_key, 0, kes_period);
+        let pool_id = self.create_node_keys(kes_key, None)?;
+        surge_node::mark_keys_unused(&self.dir.join(NODE_KEYS_FILE))?;
+        Ok(pool_id)
     }
 
     /// Generates the keys that a directory with only the cold key lacks, and returns the pool's id.

@@ -42,17 +42,17 @@ fn indexes_match_the_parent_hashes_after_insertions_and_removals() {
     tree.advance_root(blocks[17].clone());
     check_indexes(&tree);
     assert_eq!(
-        tree.select_eligible_tip(blocks[17].hash, blocks[55].hash, 0, |_| true),
+        tree.select_tip(blocks[17].hash, blocks[55].hash, 0),
         blocks[40].hash
     );
     assert_eq!(
-        tree.select_eligible_tip(blocks[41].hash, blocks[40].hash, 0, |_| true),
+        tree.select_tip(blocks[41].hash, blocks[40].hash, 0),
         blocks[55].hash
     );
     tree.invalidate(blocks[30].hash);
     check_indexes(&tree);
     assert_eq!(
-        tree.select_eligible_tip(blocks[17].hash, blocks[40].hash, 0, |_| true),
+        tree.select_tip(blocks[17].hash, blocks[40].hash, 0),
         blocks[55].hash
     );
 }

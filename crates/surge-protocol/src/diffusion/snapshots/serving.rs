@@ -44,9 +44,8 @@ impl Diffusion {
         }
         // A snapshot flattens its block's state, and each newer block would keep that copy for long.
         // No checkpoint is that shallow.
-        let depth = effects.limits.base.timing.confirmation_depth;
         let block = (self.view.get_block(point.height))
-            .filter(|block| block.height + depth <= self.view.tip().height);
+            .filter(|block| self.config.is_deep(block, self.view.tip().height));
         if let Some(block) = block.filter(|block| block.hash == point.hash && !exchange.is_creating)
         {
             (exchange.is_creating, exchange.start_time) = (true, now);

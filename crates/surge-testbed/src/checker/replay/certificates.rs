@@ -71,14 +71,13 @@ impl Voters {
 }
 
 pub(super) struct CertificateChecker {
-    genesis_hash: Hash32,
     genesis_voters: Voters,
     /// From this slot on, the committee is the one that the node reports.
     first_reported_slot: u64,
 }
 
 impl CertificateChecker {
-    pub fn new(genesis: &Genesis) -> Result<Self> {
+    pub fn new(genesis: &Genesis) -> Self {
         let pools = genesis.ledger.pools.iter();
         let ranked_pools = pools
             .clone()
@@ -86,20 +85,20 @@ impl CertificateChecker {
         let seats = ranked_pools
             .take(genesis.consensus.committee_size.into())
             .map(|pool| (pool.stake, Some(pool.keys.voting_key)));
-        Ok(Self {
-            genesis_hash: genesis.build_config()?.genesis_hash,
+        Self {
             genesis_voters: Voters::new(seats, pools.map(|pool| pool.stake).sum()),
             first_reported_slot: genesis
                 .consensus
                 .epoch_length_slots
                 .saturating_mul(GENESIS_COMMITTEE_EPOCH_COUNT),
-        })
+        }
     }
 
     pub fn check_commit(
         &self,
         commit: &EbCommit,
         anchor: &Header,
+        era_id: &Hash32,
         report: Option<&EbReport>,
     ) -> Result<()> {
         let announcement = &commit.announcement;
@@ -114,8 +113,7 @@ impl CertificateChecker {
         } else {
             &report.voters
         };
-        let message =
-            VoteSubject::EndorserBlock(announcement.id()).compute_digest(&self.genesis_hash);
+        let message = VoteSubject::EndorserBlock(announcement.id()).compute_digest(era_id);
         let stake = voters.verify_certificate(&commit.certificate, message.as_ref())?;
         ensure!(
             stake == report.signer_stake,

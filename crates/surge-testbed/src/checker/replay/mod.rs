@@ -105,7 +105,7 @@ impl Replay {
             config: genesis.build_config()?,
             blocks: Vec::new(),
             ledger: Ledger::new(genesis)?,
-            certificates: CertificateChecker::new(genesis)?,
+            certificates: CertificateChecker::new(genesis),
             points: Vec::new(),
             headers: HashMap::new(),
             elections: HashSet::new(),
@@ -113,6 +113,12 @@ impl Replay {
             unexplained_void_heights: Vec::new(),
             findings: Findings::default(),
         })
+    }
+
+    /// Sets the restarts whose era ids the certificates of later blocks use.
+    pub fn set_restarts(&mut self, statements: &[surge_consensus::RestartStatement]) -> Result<()> {
+        self.config = self.config.with_restarts(statements)?;
+        Ok(())
     }
 
     /// Checks and applies the next block of the chain.
@@ -142,7 +148,12 @@ impl Replay {
             (transactions, bundles) = self.list_transactions(height, objects, commits, &[]);
         }
         for (index, commit) in commits.iter().enumerate() {
-            self.check_commit(height, commit, report.endorser_blocks.get(index));
+            self.check_commit(
+                height,
+                objects.header.slot,
+                commit,
+                report.endorser_blocks.get(index),
+            );
         }
         let mut ids = Vec::new();
         for (index, (bytes, slot)) in (0..).zip(transactions) {
@@ -203,7 +214,13 @@ impl Replay {
         }
     }
 
-    fn check_commit(&mut self, height: u32, commit: &EbCommit, report: Option<&EbReport>) {
+    fn check_commit(
+        &mut self,
+        height: u32,
+        slot: u64,
+        commit: &EbCommit,
+        report: Option<&EbReport>,
+    ) {
         let Announcement {
             anchor,
             index,
@@ -227,10 +244,12 @@ impl Replay {
         let Some(anchor_header) = self.headers.get(&anchor) else {
             return add_violation(Promise::ChainIsLinked, &"that block is no ancestor");
         };
-        if let Err(error) = self
-            .certificates
-            .check_commit(commit, anchor_header, report)
-        {
+        if let Err(error) = self.certificates.check_commit(
+            commit,
+            anchor_header,
+            &self.config.get_era_id_at(slot),
+            report,
+        ) {
             add_violation(Promise::CertifiedByQuorum, &error);
         }
     }

@@ -254,7 +254,7 @@ impl CheckpointWithholding {
         let subject = VoteSubject::Checkpoint(link);
         let own_votes = Vec::from_iter(members.map(|(seat, keys)| Vote {
             seat,
-            signature: subject.sign(&context.config.genesis_hash, &keys.voting_keys[0]),
+            signature: subject.sign(&context.config.get_era_id(), &keys.voting_keys[0]),
         }));
         let certificate =
             Certificate::aggregate(&committee, votes.iter().chain(&own_votes)).ok()?;
