@@ -49,9 +49,10 @@ class Node:
         self.address: str = entry["api_url"].removeprefix("http://")
         self.peer_address: str = entry["peer_address"]
         self.is_pruned = False
+        self.log_offset = 0
         self.config_file: Path = directory / entry["config_file"]
         self.data_directory: Path = directory / entry["data_directory"]
-        self.log_file = self.config_file.with_name("restart.log")
+        self.log_file: Path = self.config_file.with_name("restart.log")
         self.pid: int = entry["pid"]
         # A pidfd cannot signal another process after the pid is reused.
         self.pidfd = os.pidfd_open(self.pid)

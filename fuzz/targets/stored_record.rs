@@ -53,6 +53,7 @@ fn write_seeds() {
             admitted_slot: 1,
             status: AdmissionStatus::Pending,
             bytes: transaction.bytes().clone(),
+            conditions: None,
         }),
         codec::encode(&BlockRecord::from(&**block)),
     ];

@@ -3,7 +3,9 @@
 
 use bytes::Bytes;
 use surge_fuzz::{FIXTURE, read_output, write_corpus};
-use surge_ledger::{ProtocolVersion, BatchContext, Lane, compute_transaction_id, restore_transaction};
+use surge_ledger::{
+    BatchContext, Lane, ProtocolVersion, compute_transaction_id, restore_transaction,
+};
 
 fn check_transaction(input: &[u8]) {
     let Ok(transaction) = restore_transaction(&Bytes::copy_from_slice(input)) else {
@@ -14,7 +16,7 @@ fn check_transaction(input: &[u8]) {
     transaction.decode_outputs().iter().for_each(read_output);
     let network = &FIXTURE.network;
     let context = BatchContext {
-protocol_version: ProtocolVersion::LATEST,
+        protocol_version: ProtocolVersion::LATEST,
         slot: 1,
         epoch: 0,
         lane: Lane::Ranking,
