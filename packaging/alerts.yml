@@ -100,6 +100,29 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Validation waits more than 1 s for a core, so votes may be late.
+      - alert: SurgeApiErrors
+        expr: sum without (route, status) (rate(surge_api_requests_total{status=~"500|503|504",route!~"/ready.*"}[5m])) / sum without (route, status) (rate(surge_api_requests_total[5m])) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The node fails more than 5% of its requests. surge_api_requests_total names the routes.
+      - alert: SurgeApiSlow
+        expr: histogram_quantile(0.99, sum without (route) (rate(surge_api_request_seconds_bucket[5m]))) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: More than 1% of requests take over 1 s. surge_api_request_seconds names the routes.
+      - alert: SurgeApiConnectionsEvicted
+        expr: increase(surge_api_evicted_connections_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The node is at its connection limit, and closes its clients' connections and streams.
+      - alert: SurgeHistoryIndexBehind
+        expr: surge_confirmed_height - surge_history_index_height > 10
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The history index lags the confirmed block, so histories and /v1/feed wait or answer 503.
       - alert: SurgeKesKeyExpiring
         expr: (surge_kes_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         labels: { severity: warning }

@@ -28,6 +28,7 @@ mod history;
 mod kupo;
 mod limits;
 mod listing_order;
+mod metrics;
 mod ogmios;
 mod openapi;
 mod origin;

@@ -14,6 +14,7 @@ const COALESCING_DELAY: Duration = Duration::from_millis(4);
 
 thread_local! {
     static COALESCING_DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
+    static SUSPENSION_DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 pub fn build_runtime() -> io::Result<Runtime> {
@@ -21,7 +22,8 @@ pub fn build_runtime() -> io::Result<Runtime> {
         .worker_threads(1)
         .on_thread_start(|| surge_storage::lower_thread_priority(WorkerPool::API_NICE_VALUE))
         .on_thread_park(|| {
-            if COALESCING_DEADLINE.get() > Some(Instant::now()) {
+            let now = Some(Instant::now());
+            if COALESCING_DEADLINE.get() > now && SUSPENSION_DEADLINE.get() <= now {
                 thread::sleep(COALESCING_DELAY);
             }
         })
@@ -35,4 +37,9 @@ pub fn build_runtime() -> io::Result<Runtime> {
 /// Makes the calling task's reactor handle several requests per wakeup for `duration`.
 pub fn coalesce_wakeups(duration: Duration) {
     COALESCING_DEADLINE.set(Some(Instant::now() + duration));
+}
+
+/// Makes the calling task's reactor wake for every request for `duration`, even if it is busy.
+pub fn suspend_coalescing(duration: Duration) {
+    SUSPENSION_DEADLINE.set(Some(Instant::now() + duration));
 }

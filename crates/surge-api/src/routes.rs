@@ -18,6 +18,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::access::{AccessControl, attach_client, check_access};
 use super::error::{ApiError, ApiResult, convert_rejection, distinguish_failure_from_absence};
 use super::limits::enforce_limits;
+use super::metrics::record_route;
 use super::openapi::{Document, QueryParameters, add_error_responses, check_query_parameters};
 use super::origin::is_public_route;
 use super::quota::ClientQuotas;
@@ -81,6 +82,7 @@ pub fn create_router(
             )
         })
         .layer((
+            from_fn_with_state(state.clone(), record_route),
             create_cors_layer(),
             map_response(distinguish_failure_from_absence),
             map_response(convert_rejection),

@@ -1,6 +1,12 @@
 //! Accepts connections and runs the API's background tasks.
 
-use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::response::{IntoResponse, Response};
 use axum::{Router, body::Body, extract::Request};
@@ -17,6 +23,7 @@ use tokio::time::{sleep, timeout};
 use super::access::{AccessControl, Client, run_authorized};
 use super::base_url::extract_options;
 use super::connections::{Connection, ConnectionTable, MAX_CLOSING_COUNT};
+use super::metrics::WEBSOCKET_ROUTE;
 use super::ogmios::{self, Caller};
 use super::quota::ClientQuotas;
 use super::submit::{SubmissionFastPath, Submitter};
@@ -35,6 +42,7 @@ const WRITE_TIMEOUT_MS: u32 = 120_000;
 const MAX_BUFFER_BYTES: usize = 32 << 10;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+const EVICTION_LOG_INTERVAL: Duration = Duration::from_secs(10);
 const IDLE_CLIENT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Serves the API until `shutdown` completes, then lets running requests finish. A change of
@@ -76,6 +84,7 @@ pub async fn serve(
     tasks.spawn(history::maintain_history(state.clone()));
     tasks.spawn(outputs::maintain_indexes(state.clone()));
     tasks.spawn(pending_feed::serve_subscribers(state.clone()));
+    tasks.spawn(log_evictions(state.clone(), connection_limit));
     tasks.spawn(async move {
         loop {
             tokio::select! {
@@ -102,6 +111,22 @@ pub async fn serve(
     Ok(())
 }
 
+async fn log_evictions(state: Arc<ApiState>, connection_limit: u64) {
+    let counter = &state.api_metrics.evicted_connections;
+    loop {
+        let previous_count = counter.get();
+        sleep(EVICTION_LOG_INTERVAL).await;
+        let count = counter.get() - previous_count;
+        if count > 0 {
+            tracing::warn!(
+                count,
+                connection_limit,
+                "closed API connections to admit new ones"
+            );
+        }
+    }
+}
+
 struct RequestHandler {
     router: TowerToHyperService<Router>,
     fast_path: SubmissionFastPath,
@@ -112,14 +137,23 @@ struct RequestHandler {
 
 impl RequestHandler {
     async fn handle_request(&self, request: Request) -> Result<Response, Infallible> {
-        if SubmissionFastPath::accepts_request(&request) {
-            Ok(self.fast_path.handle_request(request).await)
+        let start = Instant::now();
+        let (route, response) = if SubmissionFastPath::accepts_request(&request) {
+            (
+                SubmissionFastPath::ROUTE,
+                self.fast_path.handle_request(request).await,
+            )
         } else if request.uri().path() == "/" && is_upgrade(&request) {
             let accept_socket = async |client, request| self.accept_ogmios_socket(client, request);
-            Ok(run_authorized(&self.fast_path.access, request, accept_socket).await)
+            (
+                WEBSOCKET_ROUTE,
+                run_authorized(&self.fast_path.access, request, accept_socket).await,
+            )
         } else {
-            self.router.call(request).await
-        }
+            return self.router.call(request).await;
+        };
+        (self.state.api_metrics).record_request(route, response.status(), Some(start));
+        Ok(response)
     }
 
     fn accept_ogmios_socket(&self, client: Client, request: Request) -> Response {
@@ -133,6 +167,7 @@ impl RequestHandler {
             access: self.fast_path.access.clone(),
             client,
             quota: caller.quota.clone(),
+            state: self.state.clone(),
             is_stopping: self.is_stopping.subscribe(),
         };
         let serve_socket = |reader, writer| ogmios::serve_socket(caller, reader, writer);
@@ -173,6 +208,8 @@ async fn serve_connection(
     handler: &RequestHandler,
     mut is_stopping: watch::Receiver<bool>,
 ) -> io::Result<()> {
+    let metrics = &handler.state.api_metrics;
+    let _guard = metrics.count_connection();
     stream.set_nodelay(true)?;
     rustix::net::sockopt::set_tcp_user_timeout(&stream, WRITE_TIMEOUT_MS)?;
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
@@ -196,6 +233,9 @@ async fn serve_connection(
     };
     tokio::select! {
         result = serve_until_stopped => result.map_err(io::Error::other),
-        () = connection.wait_for_eviction() => Err(io::Error::other("evicted from the full connection table")),
+        () = connection.wait_for_eviction() => {
+            metrics.evicted_connections.inc();
+            Err(io::Error::other("evicted from the full connection table"))
+        }
     }
 }

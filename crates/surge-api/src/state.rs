@@ -26,6 +26,7 @@ use super::chain::Chain;
 use super::error::ApiResult;
 use super::genesis_outputs::GenesisOutputs;
 use super::history::Indexer;
+use super::metrics::ApiMetrics;
 use super::pending::PendingTransactions;
 use super::quota::{CLIENT_QUOTA, ClientQuota};
 use super::reference_cache::ReferenceCache;
@@ -67,6 +68,7 @@ pub struct ApiState {
     pub(super) database: Arc<Database>,
     pub(super) submissions: mpsc::Sender<Submission>,
     pub(super) metrics: Arc<Metrics>,
+    pub(super) api_metrics: ApiMetrics,
     pub(super) view: watch::Sender<NodeView>,
     pub(super) damaged_height: watch::Sender<Height>,
     pub(super) activity: Mutex<Activity>,
@@ -107,6 +109,7 @@ impl ApiState {
             output_order: OutputOrder::default(),
             database,
             submissions,
+            api_metrics: ApiMetrics::new(&metrics),
             metrics,
             pending: PendingTransactions::new(view.chain.clone()),
             view: watch::Sender::new(view),

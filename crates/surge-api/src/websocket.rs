@@ -28,10 +28,12 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data, O
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{Error, Message};
 
+use super::ApiState;
 use super::access::{AccessControl, Client, wait_for_revocation};
 use super::connections::Connection;
 use super::error::{ApiError, ApiResult};
 use super::limits::MAX_REQUEST_BYTES;
+use super::metrics::WEBSOCKET_ROUTE;
 use super::quota::{BodyKind, ClientQuota, Reservation, UNMETERED_BODY_BYTES};
 
 const READ_BUFFER_BYTES: usize = 4 << 10;
@@ -75,6 +77,7 @@ impl From<Error> for Closure {
 
 /// What a WebSocket shares with the server.
 pub struct WebSocketContext {
+    pub state: Arc<ApiState>,
     pub access: Arc<RwLock<AccessControl>>,
     pub client: Client,
     pub quota: ClientQuota,
@@ -111,6 +114,11 @@ async fn run_socket<F: Future<Output = Closure>>(
     mut context: WebSocketContext,
     serve_socket: impl FnOnce(MessageReader, MessageWriter) -> F,
 ) {
+    let metrics = &context.state.api_metrics;
+    let _guards = [
+        metrics.count_connection(),
+        metrics.count_stream(WEBSOCKET_ROUTE),
+    ];
     let buffered_bytes = Arc::new(AtomicUsize::new(0));
     let stream = MeteredStream {
         stream: TokioIo::new(stream),
@@ -138,6 +146,7 @@ async fn run_socket<F: Future<Output = Closure>>(
         closure = serve_socket(reader, writer.clone()) => closure,
         closure = writer.send_pings() => closure,
         () = connection.wait_for_eviction() => {
+            metrics.evicted_connections.inc();
             Closure::new(CloseCode::Again, "evicted from the full connection table")
         }
         () = wait_for_revocation(context.access, context.client) => {

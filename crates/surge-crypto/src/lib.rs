@@ -23,5 +23,5 @@ pub use sealed::Sealed;
 /// Paths that the exported macros expand to.
 #[doc(hidden)]
 pub mod macro_support {
-    pub use {hex, minicbor, serde};
+    pub use {const_hex, hex, minicbor, serde};
 }

@@ -79,14 +79,14 @@ macro_rules! impl_byte_formats {
     ($name:ident, |$value:ident| $bytes:expr) => {
         const _: () = {
             use ::std::{fmt, result::Result, str::FromStr};
-            use $crate::macro_support::{hex, serde};
+            use $crate::macro_support::{const_hex, hex, serde};
 
             $crate::impl_byte_string_codec!($name, |$value| $bytes, Self::try_from);
 
             impl fmt::Display for $name {
                 fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
                     let $value = self;
-                    formatter.pad(&hex::encode($bytes))
+                    formatter.pad(&const_hex::encode($bytes))
                 }
             }
 

@@ -56,10 +56,7 @@ impl Metrics {
                 IntCounterVec::new(Opts::new(name, help), labels)?,
             )
         };
-        let add_histograms = |name, help, label| {
-            let options = HistogramOpts::new(name, help).buckets(DURATION_BUCKETS.into());
-            register(&registry, HistogramVec::new(options, &[label])?)
-        };
+        let add_histograms = |name, help, label| register_durations(&registry, name, help, label);
         Ok(Self {
             ip_bytes: add_counters(
                 "surge_ip_bytes_total",
@@ -123,6 +120,21 @@ impl Metrics {
         })
     }
 
+    /// Adds a metric that another crate owns.
+    pub fn register<C: Collector + Clone + 'static>(&self, collector: C) -> prometheus::Result<C> {
+        register(&self.registry, collector)
+    }
+
+    /// Like [`Self::register`], for a histogram of seconds by `label`.
+    pub fn register_durations(
+        &self,
+        name: &str,
+        help: &str,
+        label: &str,
+    ) -> prometheus::Result<HistogramVec> {
+        register_durations(&self.registry, name, help, label)
+    }
+
     /// Returns all metrics in the Prometheus text format.
     pub fn encode(&self) -> String {
         let snapshot = Registry::new();
@@ -183,6 +195,16 @@ fn register<C: Collector + Clone + 'static>(
 ) -> prometheus::Result<C> {
     registry.register(Box::new(collector.clone()))?;
     Ok(collector)
+}
+
+fn register_durations(
+    registry: &Registry,
+    name: &str,
+    help: &str,
+    label: &str,
+) -> prometheus::Result<HistogramVec> {
+    let options = HistogramOpts::new(name, help).buckets(DURATION_BUCKETS.into());
+    register(registry, HistogramVec::new(options, &[label])?)
 }
 
 fn register_sample(registry: &Registry, sample: &Metric) -> prometheus::Result<()> {

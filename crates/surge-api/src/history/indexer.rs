@@ -242,6 +242,7 @@ pub async fn maintain_history(state: Arc<ApiState>) {
         }
         let chain = Chain::new(&state, state.get_view())?;
         let (index, range) = state.indexer.update_index(&chain, UPDATE_DURATION)?;
+        (state.api_metrics).set_history_index_height(range.map_or(0, |range| range.height));
         let is_current = range.is_some_and(|range| range.height >= chain.view.confirmed.height);
         // Pruning must not rely on blocks that the index may yet lose.
         if is_current && matches!(*state.indexer.agreement.lock(), Agreement::Complete) {

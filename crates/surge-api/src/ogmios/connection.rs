@@ -4,8 +4,11 @@
 //! another: a `nextBlock` at the tip delays no query. A client that does not read holds one
 //! response of each.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use itertools::Either;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -13,7 +16,9 @@ use super::rpc::{Method, Request, RpcResult};
 use super::session::{Caller, Session};
 use super::submission::submit_transactions;
 use crate::chunked_text::ChunkedText;
+use crate::metrics::UNKNOWN_ROUTE;
 use crate::quota::{BodyKind, ClientQuota, Reservation, UNMETERED_BODY_BYTES};
+use crate::reactor::suspend_coalescing;
 use crate::state::QueryClass;
 use crate::types::MAX_SUBMIT_BATCH_COUNT;
 use crate::websocket::{Closure, MessageReader, MessageWriter};
@@ -23,6 +28,8 @@ const QUEUE_LENGTH: usize = 4_096;
 /// A connection's waiting requests count against its client's quota only beyond this size, so
 /// that it can always send one transaction.
 const UNMETERED_QUEUE_BYTES: usize = 3 * UNMETERED_BODY_BYTES;
+/// Time within which a client that lists the mempool sends its next request, on a local network.
+const SEQUENTIAL_REQUEST_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The request, and its share of memory.
 type QueuedRequest = (Request, Either<OwnedSemaphorePermit, Reservation>);
@@ -66,13 +73,11 @@ pub async fn serve_socket(caller: Caller, reader: MessageReader, writer: Message
     }
 }
 
-enum Never {}
-
 async fn read_requests(
     mut reader: MessageReader,
     quota: &ClientQuota,
     queues: &[mpsc::Sender<QueuedRequest>],
-) -> Result<Never, Closure> {
+) -> Result<Infallible, Closure> {
     let allowance = Arc::new(Semaphore::new(UNMETERED_QUEUE_BYTES));
     loop {
         let message = reader.read_message().await?;
@@ -118,7 +123,7 @@ impl Worker {
     async fn serve_queue(
         mut self,
         mut queue: mpsc::Receiver<QueuedRequest>,
-    ) -> Result<Never, Closure> {
+    ) -> Result<Infallible, Closure> {
         let is_submission =
             |(request, _): &QueuedRequest| request.has_method(Method::SubmitTransaction);
         loop {
@@ -136,8 +141,10 @@ impl Worker {
                 let mut batch = vec![first];
                 batch.extend(std::iter::from_fn(|| requests.next_if(is_submission)));
                 let batch = Vec::from_iter(batch.iter().map(|(request, _)| request));
+                let start = Instant::now();
                 let results = submit_transactions(&self.session.caller, &batch).await;
                 for (request, result) in batch.iter().zip(results) {
+                    self.record_request(request, get_status(&result), start);
                     self.send_response(request.create_response(result), None)
                         .await?;
                 }
@@ -147,10 +154,15 @@ impl Worker {
 
     /// A response that waited for quota would hold its memory, so the request is repeated instead.
     async fn answer_request(&mut self, request: &Request) -> Result<(), Closure> {
+        let start = Instant::now();
+        if request.has_method(Method::NextTransaction) {
+            // Clients wait for each transaction before they request the next.
+            suspend_coalescing(SEQUENTIAL_REQUEST_INTERVAL);
+        }
         loop {
             let position = self.session.position;
             let result = self.session.handle_request(request).await;
-            let closure = get_closure(request, &result);
+            let (closure, status) = (get_closure(request, &result), get_status(&result));
             let text = request.create_response(result);
             let quota = &self.session.caller.quota;
             let Ok(reservation) = text.try_reserve(quota) else {
@@ -159,9 +171,20 @@ impl Worker {
                 quota.wait_for_capacity(BodyKind::Response).await;
                 continue;
             };
+            self.record_request(request, status, start);
             self.send_response(text, reservation).await?;
             return closure.map_or(Ok(()), Err);
         }
+    }
+
+    fn record_request(&self, request: &Request, status: StatusCode, start: Instant) {
+        let route = request.method.as_ref().map_or(UNKNOWN_ROUTE, Into::into);
+        let is_blocking = matches!(
+            request.method,
+            Ok(Method::NextBlock | Method::AcquireMempool)
+        );
+        let metrics = &self.session.caller.state.api_metrics;
+        metrics.record_request(route, status, (!is_blocking).then_some(start));
     }
 
     async fn send_response(
@@ -174,6 +197,10 @@ impl Worker {
             .send_text(text.into_stream(quota, QueryClass::Feed, reservation))
             .await
     }
+}
+
+fn get_status(result: &RpcResult) -> StatusCode {
+    (result.as_ref().err()).map_or(StatusCode::OK, |error| error.get_http_status().0)
 }
 
 /// Ogmios defines no error of `nextBlock`, so its clients ignore one and would wait forever.

@@ -20,10 +20,12 @@ pub struct SubmissionFastPath {
 }
 
 impl SubmissionFastPath {
+    pub const ROUTE: &str = "/api/v0/tx/submit";
+
     /// Returns whether `request` submits one transaction, and has no query or origin to check.
     pub fn accepts_request(request: &Request) -> bool {
         request.method() == Method::POST
-            && request.uri() == "/api/v0/tx/submit"
+            && request.uri() == Self::ROUTE
             && !request.headers().contains_key(header::ORIGIN)
     }
 

@@ -10,6 +10,7 @@ mod history;
 mod known_issues;
 mod kupo;
 mod large_responses;
+mod metrics;
 mod ogmios;
 mod origin;
 mod outputs;

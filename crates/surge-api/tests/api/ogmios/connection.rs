@@ -79,6 +79,28 @@ async fn a_malformed_request_gets_an_error_and_the_connection_goes_on() {
 }
 
 #[tokio::test]
+async fn messages_and_connections_are_counted() {
+    let fixture = Fixture::start().await;
+    let mut socket = Socket::connect(&fixture).await;
+    socket.get_result("queryNetwork/tip", json!({})).await;
+    socket.get_error("a", json!({})).await;
+    fixture
+        .wait_for_samples(&[
+            r#"api_requests_total{route="websocket",status="101"} 1"#,
+            r#"api_requests_total{route="queryNetwork/tip",status="200"} 1"#,
+            r#"api_requests_total{route="unknown",status="400"} 1"#,
+            r#"api_streams{route="websocket"} 1"#,
+            "api_connections 2",
+        ])
+        .await;
+    socket.0.close(None).await.unwrap();
+    assert!(socket.read_message().await.is_close());
+    fixture
+        .wait_for_samples(&[r#"api_streams{route="websocket"} 0"#, "api_connections 1"])
+        .await;
+}
+
+#[tokio::test]
 async fn an_oversized_message_closes_only_its_connection() {
     use tokio::io::AsyncWriteExt;
     let fixture = Fixture::start().await;
