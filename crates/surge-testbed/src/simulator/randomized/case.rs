@@ -68,7 +68,8 @@ impl Case {
         let mut generator = Generator(ChaCha8Rng::seed_from_u64(seed.into()));
         let link_mbit_s = generator.choose(&[3, 10, 10, 30, 100]);
         let stress = StressGenerator::new(seed);
-        let chain = generator.generate_chain(link_mbit_s);
+        let mut chain = generator.generate_chain(link_mbit_s);
+        stress.add_gap(&mut chain);
         let chain_settings = chain.clone().try_into()?;
         let mut network = generator.generate_network(link_mbit_s);
         // These loads never reach the default threshold.
@@ -76,7 +77,7 @@ impl Case {
             network.insert("snapshot_threshold_s".into(), 0.into());
         }
         let load_duration_s = generator.draw(20..=70);
-        // The load and the faults overlap the activation of a new protocol version.
+        // The load and the faults overlap the activation of a new protocol version or timing.
         let start_s = compute_upgrade_time_s(&chain_settings).map_or(0, |time_s| {
             time_s.saturating_sub(generator.draw(0..=load_duration_s))
         });
@@ -85,6 +86,7 @@ impl Case {
         let (minority, majority) = generator.split_nodes(&stakes);
         let mut faults = generator.generate_faults(&minority, majority, &load_period_s);
         faults.extend(stress.generate_fault(&minority, stakes.len() as u32, &load_period_s));
+        faults.extend(stress.generate_sibling_fault(&minority, &load_period_s));
         let parsed_faults: Vec<Fault> = Value::from(faults.clone()).try_into()?;
         let end_times_s = parsed_faults
             .iter()
@@ -121,9 +123,11 @@ impl Case {
     }
 }
 
-/// Returns the start of `upgrade_epoch`, from the start of the load.
+/// Returns the start of `upgrade_epoch` or of the change of timing, from the start of the load.
 fn compute_upgrade_time_s(chain: &ChainSettings) -> Option<u32> {
-    let time_ms = chain.upgrade_epoch? * chain.epoch_length_slots? * chain.slot_length_ms?;
+    let change_epoch = chain.timing_change.as_ref().map(|change| change.epoch);
+    let time_ms =
+        chain.upgrade_epoch.or(change_epoch)? * chain.epoch_length_slots? * chain.slot_length_ms?;
     Some((time_ms as u32).saturating_sub(LOAD_START_MS) / 1_000)
 }
 

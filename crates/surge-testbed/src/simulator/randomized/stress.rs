@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use surge_consensus::ChainRule;
+use surge_consensus::{ChainRule, Genesis};
 use toml::{Table, toml};
 
 use super::case::Generator;
@@ -19,6 +19,11 @@ const MAX_OVERLOADED_RATE_BYTES_S: u64 = 300_000;
 /// The duration of the shortest load.
 const PHASE_DURATION_S: u32 = 20;
 
+/// With longer epochs, a gap applies from the genesis, because a change would take too long.
+const MAX_CHANGED_EPOCH_MS: u64 = 100_000;
+/// The run time by which the endorsements of a change have landed.
+const ENDORSEMENT_DEADLINE_MS: u64 = 60_000;
+
 /// Stream 0 has the draws of `case`.
 enum Stream {
     Faults = 2,
@@ -26,6 +31,8 @@ enum Stream {
     Overload,
     Forfeitures,
     Clients,
+    Gap,
+    Siblings,
 }
 
 pub(super) struct StressGenerator {
@@ -69,6 +76,55 @@ impl StressGenerator {
         let mut fault = generator.generate_fault(kind, candidates, period_s)?;
         fault.extend(settings);
         Some(fault)
+    }
+
+    /// Gives `chain` a minimum gap and another round length, from the genesis or from a later epoch.
+    pub fn add_gap(&self, chain: &mut Table) -> Option<()> {
+        let mut generator = self.open_stream(Stream::Gap, 0.5)?;
+        let settings: ChainSettings = chain.clone().try_into().ok()?;
+        if settings.rule == ChainRule::Cip164 || settings.protocol_version.is_some() {
+            return None;
+        }
+        let mut genesis = Genesis::new(settings.rule, 0, Default::default());
+        settings.apply_overrides(&mut genesis);
+        let mut timing = genesis.get_timing();
+        timing.min_gap_slots = (4 * timing.delta_slots).div_ceil(3) + generator.choose(&[0, 1]);
+        timing.slots_per_block = timing.min_gap_slots + generator.choose(&[3, 3, 6]);
+        timing.checkpoint_round_ms = generator.choose(&[3_000, 3_000, 12_000]);
+        let slot_length_ms = genesis.consensus.slot_length_ms;
+        let epoch_slots = (genesis.consensus.epoch_length_slots)
+            .max(timing.compute_min_epoch_slots(slot_length_ms));
+        let mut values = toml! {
+            min_gap_slots = (timing.min_gap_slots as u32)
+            slots_per_block = (timing.slots_per_block as u32)
+            checkpoint_round_ms = (timing.checkpoint_round_ms as u32)
+        };
+        chain.extend(toml! { epoch_length_slots = (epoch_slots as u32) });
+        let epoch_ms = epoch_slots * slot_length_ms;
+        if epoch_ms <= MAX_CHANGED_EPOCH_MS {
+            values.extend(toml! {
+                epoch = (2 + (ENDORSEMENT_DEADLINE_MS / epoch_ms) as u32)
+                follow_up_interval_ms = (generator.choose(&[500, 1_000, 2_000]))
+            });
+            values = toml! { timing_change = values };
+        }
+        chain.extend(values);
+        Some(())
+    }
+
+    pub fn generate_sibling_fault(
+        &self,
+        minority: &[u32],
+        period_s: &RangeInclusive<u32>,
+    ) -> Option<Table> {
+        let mut generator = self.open_stream(Stream::Siblings, 0.25)?;
+        let kind = generator.choose(&[
+            FaultKind::SiblingBlocks,
+            FaultKind::LateRelease,
+            FaultKind::LateFullRelease,
+            FaultKind::HiddenBodies,
+        ]);
+        generator.generate_fault(kind, minority, period_s)
     }
 
     pub fn generate_phases(
