@@ -5,6 +5,7 @@
 mod load;
 mod network;
 mod offline;
+mod timing;
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
