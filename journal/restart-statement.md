@@ -52,6 +52,19 @@ Removing any one of eleven rules gives a counterexample. The model has one corre
 **A wrong guess.** The first version carried a complete record into any later era. But a statement may correct a predecessor whose first slot is too late. A pool that has voted in the corrected
 era can then lose its record, install the predecessor, which has not begun, and so get a complete record. The rule `EarlierFirstSlotNeedsSignature` closes that.
 
+## When a node verifies the statement
+
+A node with an empty disk knows no committee at the installation. The first version verified the signatures once it had the restart block's state. But a snapshot can supply that state, on the word of the statement
+itself, and with a committee of its author's choice. The node now verifies them at the block's header, whose committee follows from blocks that it has executed. Until it has confirmed that block, its API reports no block,
+because it confirms the ancestors on the statement's word too.
+
+## On real processes
+
+`audit/restart.py --old-binary` ran once on eight pools with `7a509e5`: a reset under that release, a rolling upgrade, a restart from a backup in which two nodes discarded their stores, and a restart at the tip after four pools lost their records.
+After each, every node had the expected status and history for every payment. The last replay from the genesis covered 61 blocks, 12 EB certificates and 900 transactions.
+
 ## Still open
 
 An old signing record that an operator restores from a backup looks valid. With an old disk and stale peers, the pool then votes from an older source.
+
+A client's event stream learns of a restart by its confirmed height. If the restart block is on another fork than a confirmed block below its height, the client gets an ordinary rollback, and keeps the blocks that it had confirmed.

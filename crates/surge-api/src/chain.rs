@@ -106,6 +106,13 @@ pub struct Chain<'a> {
 
 impl<'a> Chain<'a> {
     pub fn new(state: &'a ApiState, view: NodeView) -> ApiResult<Self> {
+        // The node confirms the ancestors of a restart block before it can verify the statement.
+        if view.chain.confirmed.height < state.config.get_era_checkpoint().height {
+            let problem = view.readiness.check_chain().err();
+            return Err(problem
+                .unwrap_or(surge_protocol::Problem::CatchingUp)
+                .into());
+        }
         let store = state.database.read()?;
         Ok(Self {
             state,

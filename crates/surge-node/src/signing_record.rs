@@ -4,10 +4,10 @@ use std::{
     fs, io,
     os::unix::fs::{MetadataExt, lchown},
     path::{Path, PathBuf},
-    time::UNIX_EPOCH,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use surge_consensus::ChainConfig;
+use surge_consensus::{ChainConfig, Timestamp};
 use surge_crypto::Hash32;
 use surge_protocol::{RecoveredState, Store, finality::SigningRecord};
 use surge_storage::Database;
@@ -15,6 +15,9 @@ use surge_storage::Database;
 use crate::{NodeConfig, NodeError, files};
 
 const UNUSED_MARKER_EXTENSION: &str = "unused";
+/// A marker serves a launch, so it counts only this long after its creation or the chain's start.
+/// Later, a copy of its keys may have voted on another machine.
+const UNUSED_MARKER_LIFETIME: Duration = Duration::from_hours(24);
 
 /// The signing record of one key file on one chain. A checksum of both chain and encoding comes first.
 #[derive(Clone, Debug)]
@@ -86,9 +89,16 @@ impl SigningRecordFile {
     }
 
     /// Reads the record and writes it back, so that a node that could not update it does not start.
-    pub(crate) fn open_record(&self, keys_file: &Path) -> Result<SigningRecord, NodeError> {
+    pub(crate) fn open_record(
+        &self,
+        keys_file: &Path,
+        chain_start: Timestamp,
+    ) -> Result<SigningRecord, NodeError> {
         let mut record = self.read_record()?;
-        if remove_unused_marker(keys_file) {
+        let chain_start = UNIX_EPOCH + Duration::from_micros(chain_start.0);
+        if remove_unused_marker(keys_file)
+            .is_some_and(|time| SystemTime::now() < time.max(chain_start) + UNUSED_MARKER_LIFETIME)
+        {
             record.has_unknown_votes = false;
         }
         self.write_record(&record).map_err(|error| {
@@ -107,28 +117,28 @@ impl SigningRecordFile {
 pub fn mark_keys_unused(keys_file: &Path) -> Result<(), NodeError> {
     let path = keys_file.with_added_extension(UNUSED_MARKER_EXTENSION);
     let write_marker = || {
-        fs::File::create(&path)?;
-        fs::write(&path, format_creation_time(&path).unwrap_or_default())
+        // A file system without creation times gets a marker that has no effect.
+        let time = fs::File::create(&path)?.metadata()?.created();
+        fs::write(&path, time.map(format_time).unwrap_or_default())
     };
     write_marker().map_err(|error| NodeError::in_file(&path, error))
 }
 
-/// Returns whether `keys_file` had the original marker of [`mark_keys_unused`], which is now deleted.
-fn remove_unused_marker(keys_file: &Path) -> bool {
+/// Deletes the marker of [`mark_keys_unused`], and returns its creation time if it was the original.
+fn remove_unused_marker(keys_file: &Path) -> Option<SystemTime> {
     let path = keys_file.with_added_extension(UNUSED_MARKER_EXTENSION);
     let remove_marker = || {
-        let (content, expected) = (fs::read_to_string(&path)?, format_creation_time(&path));
+        let (content, metadata) = (fs::read_to_string(&path)?, fs::metadata(&path)?);
         fs::remove_file(&path)?;
         fs::File::open(path.with_file_name("."))?.sync_all()?;
-        io::Result::Ok(Some(content) == expected)
+        (metadata.created()).map(|time| (content == format_time(time)).then_some(time))
     };
-    remove_marker().unwrap_or(false)
+    remove_marker().ok().flatten()
 }
 
-/// Returns `None` on a file system that does not store it.
-fn format_creation_time(path: &Path) -> Option<String> {
-    let time = fs::metadata(path).ok()?.created().ok()?;
-    Some(time.duration_since(UNIX_EPOCH).ok()?.as_nanos().to_string())
+fn format_time(time: SystemTime) -> String {
+    let elapsed = time.duration_since(UNIX_EPOCH).unwrap_or_default();
+    elapsed.as_nanos().to_string()
 }
 
 /// Moves the store to the era of `chain`. That happens at the start, so that it also covers a restore
@@ -191,7 +201,7 @@ mod tests {
         let genesis_hash = Hash32::default();
         let file = SigningRecordFile { path, genesis_hash };
         // A volume that is not mounted must not pass for a missing record.
-        let error = file.open_record(&keys_file).unwrap_err();
+        let error = file.open_record(&keys_file, Timestamp(0)).unwrap_err();
         assert!(error.to_string().contains("symbolic link"), "{error}");
         fs::write(&target, "another file").unwrap();
         file.read_record().unwrap_err();
@@ -212,12 +222,25 @@ mod tests {
         std::thread::sleep(std::time::Duration::from_millis(50));
         fs::copy(&marker, &copy).unwrap();
         for _ in 0..2 {
-            assert!(!file.open_record(&keys_file).unwrap().has_unknown_votes);
+            assert!(
+                !file
+                    .open_record(&keys_file, Timestamp(0))
+                    .unwrap()
+                    .has_unknown_votes
+            );
         }
         fs::remove_file(&file.path).unwrap();
-        assert!(file.open_record(&keys_file).unwrap().has_unknown_votes);
+        assert!(
+            file.open_record(&keys_file, Timestamp(0))
+                .unwrap()
+                .has_unknown_votes
+        );
         fs::rename(copy, marker).unwrap();
-        assert!(file.open_record(&keys_file).unwrap().has_unknown_votes);
+        assert!(
+            file.open_record(&keys_file, Timestamp(0))
+                .unwrap()
+                .has_unknown_votes
+        );
     }
 
     #[test]
@@ -228,17 +251,17 @@ mod tests {
             genesis_hash: Hash32::default(),
             path: directory.path().join("record"),
         };
-        let mut record = file.open_record(&keys_file).unwrap();
+        let mut record = file.open_record(&keys_file, Timestamp(0)).unwrap();
         assert_eq!(record, SigningRecord::with_unknown_votes());
         record.cool_down_end_round = 7;
         file.write_record(&record).unwrap();
-        assert_eq!(file.open_record(&keys_file).unwrap(), record);
+        assert_eq!(file.open_record(&keys_file, Timestamp(0)).unwrap(), record);
 
         let mut bytes = fs::read(&file.path).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(&file.path, bytes).unwrap();
         assert!(
-            file.open_record(&keys_file)
+            file.open_record(&keys_file, Timestamp(0))
                 .unwrap_err()
                 .to_string()
                 .contains("corrupt")

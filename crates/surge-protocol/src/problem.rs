@@ -79,7 +79,7 @@ pub enum Problem {
     #[error("the installed restart statement continues the chain only after slot {0}")]
     EraNotStarted(Slot),
     #[error(
-        "the installed restart statement is invalid: {0}; delete the signing record and data_directory, and install a valid statement if the chain has one"
+        "the installed restart statement is invalid: {0}; delete the signing record, set data_directory aside, and install a valid statement if the chain has one"
     )]
     RestartStatementInvalid(RestartError),
     #[error("valid transactions have been pending for over a minute, because {0}")]

@@ -225,13 +225,46 @@ fn runbook_restarts_the_chain_from_a_backup_and_every_node_replays_it() {
     assert!(output.contains("surge restart install"), "{output}");
 }
 
+#[test]
+fn only_pool_restarts_twice_from_the_genesis_and_never_returns_to_the_first_restart() {
+    let network = Network::create(1);
+    let has_confirmed = || network.get_status(0)["confirmed"]["height"].as_u64() > Some(0);
+    let mut process = network.start_node(0);
+    for era_index in 1..=2 {
+        wait_until("a block is confirmed", has_confirmed);
+        drop(process);
+        fs::remove_dir_all(network.get_path(0, "data")).unwrap();
+        for step in ["create", "sign", "combine", "install"] {
+            network.run_runbook_line(0, &format!("surge restart {step}"), 0);
+        }
+        for name in ["statement.json", "pool-0.signature", "restart.json"] {
+            let path = network.get_path(0, name);
+            fs::rename(&path, path.with_added_extension(era_index.to_string())).unwrap();
+        }
+        process = network.start_node(0);
+        let status = network.get_status(0);
+        assert_eq!(status["restarts"].as_array().unwrap().len(), era_index);
+        assert_eq!(status["confirmed"]["height"], 0);
+    }
+    drop(process);
+    let output = network.run_failing_command(0, "install DIR/restart.json.1");
+    assert!(output.contains("does not follow"), "{output}");
+    let arguments = "combine DIR/statement.json.2 DIR/pool-0.signature.1";
+    let output = network.run_failing_command(0, arguments);
+    assert!(output.contains("signs the statement of era"), "{output}");
+}
+
 /// Pool 3 has confirmed blocks that the restart discards.
 fn check_installation_guards(network: &Network) {
     let mut altered = network.workspace.read_json("net/node-3/restart.json");
     altered["statements"][0]["first_slot"] = 1_000_000.into();
     (network.workspace).write_file("altered.json", &altered.to_string());
+    altered["statements"][0]["block"] = "00".repeat(32).into();
+    altered["statements"][0]["snapshot_index"] = 9.into();
+    (network.workspace).write_file("unknown.json", &altered.to_string());
     for (arguments, expected) in [
-        ("DIR/restart.json", "confirmed blocks, at heights"),
+        ("--accept-history-loss unknown.json", "lacks the committee"),
+        ("DIR/restart.json", "confirmed blocks from height"),
         ("--accept-history-loss DIR/statement.json", "no certificate"),
         ("--accept-history-loss altered.json", "signature does not"),
     ] {

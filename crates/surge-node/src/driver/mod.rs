@@ -227,7 +227,8 @@ impl Instance {
                 error => error.into(),
             })?;
         // The lock of the data directory guards the record too.
-        let signing_record = signing_record_file.open_record(&config.keys_file)?;
+        let signing_record =
+            signing_record_file.open_record(&config.keys_file, chain.start_time)?;
         let chain = (chain.with_restarts(signing_record.restarts()))
             .map_err(|error| NodeError::in_file(&signing_record_file.path, error))?;
         crate::signing_record::enter_era(config, &chain, &database, &mut recovered)?;

@@ -1,6 +1,6 @@
 //! Verifies the installed restart, and moves a store to its era.
 
-use surge_consensus::{ChainConfig, Height, RestartError, RestartStatement, SignedRestart};
+use surge_consensus::{Anchor, ChainConfig, Height, RestartError, RestartStatement, SignedRestart};
 use surge_crypto::Hash32;
 
 use crate::{ChainView, Problem, ReadError, Record, RecoveredState, Store};
@@ -9,7 +9,7 @@ use crate::{ChainView, Problem, ReadError, Record, RecoveredState, Store};
 #[derive(Debug)]
 pub(super) struct InstalledRestart {
     pub restart: SignedRestart,
-    /// `None` until the view has contained the restart block.
+    /// `None` until a check has failed, or the view has contained the restart block.
     verdict: Option<Result<(), RestartError>>,
 }
 
@@ -19,6 +19,20 @@ impl InstalledRestart {
             restart,
             verdict: None,
         }
+    }
+
+    /// Returns false if `anchor` is the restart block, and no quorum of its committee has signed the
+    /// statement. The node then neither executes that block nor trusts a snapshot of it, whose state
+    /// could name another committee.
+    pub fn check_header(&mut self, anchor: &Anchor) -> bool {
+        let statement = self.restart.statements.last();
+        if statement.is_some_and(|statement| statement.block == anchor.header.hash())
+            && let Err(error) = self.restart.verify_certificate(&anchor.context.committee)
+        {
+            self.verdict = Some(Err(error));
+            return false;
+        }
+        true
     }
 
     /// Verifies the restart once `view` contains its block.

@@ -20,8 +20,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use surge_consensus::{
-    BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee, Header,
-    Height, PoolKeys, Timestamp,
+    Anchor, BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee,
+    Header, Height, PoolKeys, Timestamp,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{PoolId, Slot};
@@ -199,6 +199,11 @@ impl Finality {
     pub fn find_cool_down(&self) -> Option<Problem> {
         let nomination_round = self.durable.state.nomination.map(|(round, _)| round);
         (self.rounds.cool_down_round > nomination_round).then_some(Problem::CoolDown)
+    }
+
+    /// Returns false if `anchor` is the block of an installed restart that lacks a quorum.
+    pub fn check_restart_header(&mut self, anchor: &Anchor) -> bool {
+        (self.restart.as_mut()).is_none_or(|restart| restart.check_header(anchor))
     }
 
     /// Reports an installed restart that is invalid, or whose era has not begun.

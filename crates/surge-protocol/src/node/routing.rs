@@ -152,6 +152,10 @@ impl Node {
         let effects = &mut self.effects;
         match event {
             ChainEvent::HeaderVerified(anchor, source) => {
+                if !self.finality.check_restart_header(&anchor) {
+                    let reason = "the installed restart statement lacks a quorum";
+                    return self.chain.invalidate_block(anchor.header.hash(), reason);
+                }
                 if (self.pool_keys.as_ref())
                     .is_some_and(|keys| keys.pool_id == anchor.header.issuer())
                 {

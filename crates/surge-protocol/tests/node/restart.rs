@@ -1,6 +1,6 @@
 //! A node whose operator has installed a restart statement.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use surge_consensus::{testing::BlockContent, *};
 use surge_crypto::Hash32;
@@ -226,6 +226,7 @@ fn restart_that_lacks_a_quorum_or_misstates_its_block_is_never_followed() {
             harness.restart_node(keeps_disk, (&*blocks[1]).into());
             harness.run_for_ms(60_000);
             assert!(harness.voted_links.is_empty() && !harness.readiness.may_sign());
+            assert!(harness.view.confirmed.height < 2);
             let problem = harness.readiness.check_chain().unwrap_err();
             assert!(
                 matches!(problem, Problem::RestartStatementInvalid(_)),
@@ -472,18 +473,35 @@ fn new_node_replays_two_restarts_across_epochs_although_a_peer_sends_a_lost_cert
 
 #[test]
 fn node_reaches_the_restart_block_by_the_snapshot_of_a_pruned_peer() {
+    let (harness, block) = sync_restart_block_from_snapshot(0..2);
+    assert_eq!(harness.view.confirmed.hash, block.hash);
+    assert!(harness.get_metric("skipped_blocks_total", None) > 0);
+    harness.assert_votes_from(&block);
+}
+
+#[test]
+fn statement_without_a_quorum_vouches_for_no_snapshot() {
+    let (harness, _) = sync_restart_block_from_snapshot(0..1);
+    assert_eq!(harness.get_metric("skipped_blocks_total", None), 0);
+}
+
+/// Returns the node, and the restart block. No peer has an EB that precedes it.
+fn sync_restart_block_from_snapshot(signers: Range<usize>) -> (Harness, Arc<AppliedBlock>) {
     let mut harness = create_harness(|_| {});
     let pruned = harness.create_endorser_block(0..10);
     let prefix = (harness.network).commit_endorser_block(&harness.get_tip(), &pruned, &[]);
     let blocks = [prefix.to_vec(), harness.create_fork(&prefix[1], 3)].concat();
-    harness.install_restart(&harness.create_restart(&blocks[4]));
+    let first_slot = harness.network.config.get_slot(harness.now) + 1;
+    harness.install_restart(
+        &harness
+            .network
+            .sign_restart(&blocks[4], first_slot, signers),
+    );
     harness.replace_server();
     harness.serve_chain(&blocks);
     harness.restart_node(true, (&*blocks[4]).into());
     harness.run_for_ms(60_000);
-    assert_eq!(harness.view.confirmed.hash, blocks[4].hash);
-    assert!(harness.get_metric("skipped_blocks_total", None) > 0);
-    harness.assert_votes_from(&blocks[4]);
+    (harness, blocks[4].clone())
 }
 
 #[test]
@@ -572,4 +590,29 @@ fn reset_certificate_of_an_earlier_release_still_resumes_the_rounds() {
     harness.run_rounds(1);
     assert_eq!(harness.readiness.check_ready(), Ok(()));
     assert_eq!(harness.get_metric("finalized_height", None), fork[0].height);
+}
+
+/// Signed history depends on both digests.
+#[test]
+fn era_id_and_signing_digest_of_a_statement_are_pinned() {
+    let statement = RestartStatement {
+        previous_era_id: Hash32([1; 32]),
+        block: BlockHash(Hash32([2; 32])),
+        height: 3,
+        slot: 4,
+        snapshot_index: 5,
+        state_hash: Hash32([6; 32]),
+        first_slot: 7,
+    };
+    let digests = [
+        statement.compute_era_id(),
+        statement.compute_signing_digest(),
+    ];
+    assert_eq!(
+        digests.map(|digest| digest.to_string()),
+        [
+            "8a8d6283d552354fa87be178683c39f625c3f1691c6b06f4896e4a650b9c4490",
+            "57aa9412145034c741e05bd854da5e84f61fd34e639ecfcd38ace971b5fcf44d"
+        ]
+    );
 }

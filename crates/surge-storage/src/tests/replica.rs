@@ -112,3 +112,37 @@ fn store_that_was_set_aside_is_kept_when_another_follows() {
         .map(|path| fs::read_to_string(fixture.get_path(path)).unwrap());
     assert_eq!(causes, ["first", "second"]);
 }
+
+#[test]
+fn discarded_chain_leaves_the_open_admissions_and_no_final_expiry() {
+    let mut fixture = Fixture::new();
+    let payments = admit_payments(&fixture);
+    fixture.confirm_transactions(1, &payments[1..2]);
+    let (id, height) = (surge_crypto::Hash32([1; 32]), 1);
+    let orphan = fixture
+        .network
+        .extend_chain(&fixture.tip, BlockContent::default());
+    fixture.write_durably(&[Record::Header(orphan.header.clone().unwrap())]);
+    fixture.write_durably(&[Record::Era { id, height }]);
+    let state = fixture.restart();
+    assert_eq!((state.era_id, state.headers.len()), (Some(id), 0));
+    fixture.database.close();
+
+    let (database, _) = open_database(&fixture.network, fixture.directory.path());
+    let path = database.discard_chain().unwrap();
+    assert_eq!(path, fixture.get_path("store.discarded"));
+    let state = fixture.restart();
+    assert_eq!(
+        (state.confirmed.height, state.era_id, state.last_signed_slot),
+        (0, None, Some(77))
+    );
+    let ids = Vec::from_iter(state.admissions.iter().map(|admission| admission.id));
+    assert_eq!(ids, [payments[2].id()]);
+    assert!(
+        fixture
+            .database
+            .get_admission(&payments[0].id())
+            .unwrap()
+            .is_none()
+    );
+}

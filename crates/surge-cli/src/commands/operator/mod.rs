@@ -16,6 +16,8 @@ mod stake;
 mod transaction;
 mod wallet;
 
+pub(super) use pool_files::create_json;
+
 use std::fmt::Display;
 use std::str::FromStr;
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use surge_consensus::{ChainConfig, RestartError, RestartStatement, SignedRestart};
 use surge_crypto::{Hash32, bls, codec};
 use surge_ledger::PoolId;
-use surge_node::{PUBLIC_FILE_MODE, create_file, read_json};
+use surge_node::read_json;
 
 const RESTART_FILE_VERSION: u32 = 1;
 
@@ -73,10 +73,4 @@ pub struct SignatureFile {
     pub era_id: Hash32,
     pub pool_id: PoolId,
     pub signature: bls::Signature,
-}
-
-/// Fails if `path` exists.
-pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let bytes = serde_json::to_vec_pretty(value)?;
-    Ok(create_file(path, &bytes, PUBLIC_FILE_MODE)?)
 }

@@ -8,10 +8,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use surge_consensus::{Certificate, ChainConfig, RestartStatement, SignedRestart, Timestamp, Vote};
 use surge_crypto::bls;
-use surge_node::{get_time, read_json, read_keys};
+use surge_node::{PUBLIC_FILE_MODE, get_time, read_json, read_keys};
 use surge_protocol::finality::EraError;
 
-use files::{RestartFile, SignatureFile, create_json};
+use super::operator::create_json;
+use files::{RestartFile, SignatureFile};
 use stopped_node::StoppedNode;
 
 #[derive(clap::Subcommand)]
@@ -66,7 +67,11 @@ impl CreateCommand {
         statements.push(statement);
         check_block_era(&node, &statements, &statement)?;
         let loss = node.describe_loss(&statements)?;
-        create_json(&self.output, &RestartFile::new(statements))?;
+        create_json(
+            &self.output,
+            &RestartFile::new(statements),
+            PUBLIC_FILE_MODE,
+        )?;
         print_statement(&chain, &statement);
         if let Some(loss) = loss {
             eprintln!("warning: {loss}");
@@ -129,7 +134,7 @@ impl SignCommand {
             pool_id: keys.pool_id,
             signature: statement.sign(voting_key),
         };
-        create_json(&self.output, &signature_file)?;
+        create_json(&self.output, &signature_file, PUBLIC_FILE_MODE)?;
         println!("Wrote the signature to {}.", self.output.display());
         Ok(())
     }
@@ -182,7 +187,11 @@ impl CombineCommand {
             certificate: Certificate::aggregate(&committee, &votes)?,
         };
         let stake = restart.verify_certificate(&committee)?;
-        create_json(&self.output, &RestartFile::from_signed(restart))?;
+        create_json(
+            &self.output,
+            &RestartFile::from_signed(restart),
+            PUBLIC_FILE_MODE,
+        )?;
         print_statement(&node.chain, &statement);
         println!(
             "The signers hold {stake} of {} stake. Give {} to every operator.",
@@ -222,8 +231,16 @@ impl InstallCommand {
             None if is_shared => node.find_committee(statement.snapshot_index)?,
             committee => committee,
         };
-        if let Some(committee) = &committee {
-            restart.verify_certificate(committee).context(file_name)?;
+        let is_store_discarded = matches!(
+            node.recovered.check_era(&chain),
+            Err(EraError::DiscardedBlocks(_))
+        );
+        match &committee {
+            Some(committee) => _ = restart.verify_certificate(committee).context(file_name)?,
+            None => ensure!(
+                !is_store_discarded,
+                "the statement discards the store, which lacks the committee to verify it; if you trust {file_name}, set data_directory aside and install it again"
+            ),
         }
         print_statement(&chain, &statement);
         let loss = node.describe_loss(&restart.statements)?;
@@ -231,9 +248,7 @@ impl InstallCommand {
 
         ensure!(node.record.install_restart(restart));
         node.write_record()?;
-        if let Err(EraError::DiscardedBlocks(_)) = node.recovered.check_era(&chain)
-            && let Some(database) = node.database.take()
-        {
+        if let Some(database) = node.database.take_if(|_| is_store_discarded) {
             let path = database.discard_chain()?;
             println!(
                 "Moved the store to {}. The node fetches the chain from its peers.",

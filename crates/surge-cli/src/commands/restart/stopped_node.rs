@@ -182,9 +182,9 @@ impl StoppedNode {
             };
             if height > shared.height {
                 return Ok(Some(format!(
-                    "the restart discards {} confirmed blocks, at heights {} to {height}",
-                    height - shared.height,
-                    shared.height + 1
+                    "the restart discards the confirmed blocks from height {} to {height} ({} in all)",
+                    shared.height + 1,
+                    height - shared.height
                 )));
             }
             let ancestor = match height == shared.height {
