@@ -79,9 +79,12 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 |---|---|---|
 | [history-index](history-index.md) | One inverted index serves histories, datums, scripts and the feed. | Current |
 | [offline-keys](offline-keys.md) | The offline machine issues only a KES key, and the node archives each voting key in a file of its own. | Current |
+| [page-costs](page-costs.md) | Long lists are cached per block, histories remember row counts, and queries hold snapshots instead of locks. | Current |
 | [pending-feed](pending-feed.md) | One task compares the pending view with what it has reported, and routes the changes by search term. | Current |
 | [queries](queries.md) | Queries read immutable views, on threads apart from the state machine. | Current |
+| [retries-and-proxies](retries-and-proxies.md) | A batch is charged once its size is known, and the node itself refuses forwarded requests for its operator routes. | Current |
 | [slow-clients](slow-clients.md) | The API always accepts a connection, and evicts one of the client that has the most. | Current |
+| [wallet-backend](wallet-backend.md) | Past parameters are derived from endorsements, and an SDK pays the price only under a base URL with a limit. | Current |
 
 ## CPU and memory
 

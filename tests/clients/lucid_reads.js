@@ -18,7 +18,7 @@ await checkMethods(new Blockfrost(`${process.env.NODE_URL}/api/v0`), ["fetch", "
     const { fee_per_byte, execution } = ledgerParameters;
     assertFields(await call(), { minFeeA: fee_per_byte, priceMem: execution.memory_price / 1e9, maxTxExSteps: BigInt(execution.max_step_units) });
   },
-  getTreasury: (call) => assert.rejects(call()),
+  getTreasury: async (call) => assert.equal(await call(), 0n),
   async getUtxos(call) {
     assert.deepEqual(await call(address), utxos);
     assert.deepEqual(await call(paymentCredentialOf(address)), utxos);

@@ -1,4 +1,4 @@
-"""Lucid Evolution, Mesh and the Ogmios client build, submit and follow transactions."""
+"""The JavaScript SDKs and wallets build, submit and follow transactions."""
 
 import pycardano as cardano
 import pytest
@@ -8,7 +8,16 @@ from support import ACCEPTING_SCRIPT, ADA, run_script
 
 @pytest.mark.parametrize(
     "script",
-    ["mesh.js", "lucid.js", "mesh_plutus.js", "lucid_plutus.js", "ogmios.js", "lucid_kupmios.js"],
+    [
+        "mesh.js",
+        "lucid.js",
+        "mesh_plutus.js",
+        "lucid_plutus.js",
+        "ogmios.js",
+        "lucid_kupmios.js",
+        "blaze.js",
+        "lace.js",
+    ],
 )
 def test_sdk_locks_spends_and_mints(devnet, script):
     output = run_script(

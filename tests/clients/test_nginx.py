@@ -1,5 +1,6 @@
 """The public gateway of docs/integrating.md: its `[api]` table behind its nginx site."""
 
+import base64
 import http.client
 import json
 import os
@@ -74,6 +75,16 @@ def test_the_node_decides_the_size_of_a_batch(send_request):
         "/v1/transactions", {"transactions": ["80" * 2_100] * 1_000}, TOKEN_HEADER
     )
     assert json.loads(response.body)["status_code"] == 413
+
+
+def test_a_websocket_is_upgraded(send_request):
+    headers = {
+        "Connection": "Upgrade",
+        "Upgrade": "websocket",
+        "Sec-WebSocket-Version": "13",
+        "Sec-WebSocket-Key": base64.b64encode(bytes(16)).decode(),
+    }
+    assert send_request("/", headers=headers).status == 101
 
 
 def test_each_address_has_its_own_limit(send_request):

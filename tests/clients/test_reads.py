@@ -154,7 +154,11 @@ def convert_schema(node):
 def test_every_response_matches_the_schema_of_blockfrost(sample):
     document_path = Path(__file__).with_name("node_modules") / "@blockfrost/openapi/openapi.yaml"
     document = convert_schema(yaml.safe_load(document_path.read_bytes()))
-    # The one deliberate difference: a slot is shorter than a second.
+    # The deliberate differences: the ledger does not sum the lovelace at scripts,
+    # and a slot is shorter than a second.
+    document["components"]["schemas"]["network"]["properties"]["supply"]["required"].remove(
+        "locked"
+    )
     genesis_fields = document["components"]["schemas"]["genesis_content"]["properties"]
     genesis_fields["slot_length"]["type"] = "number"
     era_fields = document["components"]["schemas"]["network-eras"]["items"]["properties"]
@@ -178,6 +182,6 @@ def test_every_response_matches_the_schema_of_blockfrost(sample):
         operation = operations[re.sub("{.*?}", "*", route.removeprefix("/api/v0"))]["get"]
         schema = operation["responses"]["200"]["content"]["application/json"]["schema"]
         body = sample.script_responses.get(route) or sample.gateway.get_json(path)
-        assert body or route.endswith("withdrawals"), f"{path} is empty"
+        assert body or route.endswith(("withdrawals", "rewards")), f"{path} is empty"
         validator = jsonschema.Draft202012Validator(schema | {"components": document["components"]})
         assert [error.message for error in validator.iter_errors(body)] == [], path

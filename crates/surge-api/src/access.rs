@@ -207,8 +207,16 @@ impl Client {
         }
     }
 
+    /// Charges the rest of an admitted request that counts as `request_count`. It delays the client's
+    /// later requests instead of refusing this one, whose retry would be charged at admission again.
+    pub fn charge_remainder(&self, request_count: usize) -> ApiResult<()> {
+        self.limiter.as_ref().map_or(Ok(()), |limiter| {
+            limiter.charge_remainder(self.id, request_count, Instant::now())
+        })
+    }
+
     /// Takes `request_count` from the client's bucket.
-    pub fn charge_requests(&self, request_count: usize) -> ApiResult<()> {
+    fn charge_requests(&self, request_count: usize) -> ApiResult<()> {
         self.limiter.as_ref().map_or(Ok(()), |limiter| {
             limiter.charge_requests(self.id, request_count, Instant::now())
         })

@@ -1,7 +1,7 @@
 //! Options in the base URL, for clients that can set neither a header nor a query parameter.
 //!
-//! Every route is also served under `/token/{secret}` and `/by-reference`, and `/api/v0` also under
-//! `/pending`. They combine in that order.
+//! Every route is also served under `/token/{secret}`, `/fee-limit/{lovelace}` and `/by-reference`,
+//! and `/api/v0` also under `/pending`. They combine in that order.
 
 use axum::extract::Request;
 use percent_encoding::percent_decode_str;
@@ -12,6 +12,8 @@ use super::types::REFERENCE_ORDER_PREFIX;
 #[derive(Clone, Default)]
 pub struct BaseUrlOptions {
     pub token: Option<Vec<u8>>,
+    /// Up to this fee per byte, Blockfrost's parameters have the recommended fee instead of the minimum.
+    pub max_fee_per_byte: u64,
     /// Whether lists of outputs reflect this node's pending transactions.
     pub includes_pending: bool,
     pub listing_order: ListingOrder,
@@ -27,6 +29,12 @@ pub fn extract_options(mut request: Request) -> Request {
         options.token = Some(percent_decode_str(&rest[..end]).collect());
         path = &rest[end..];
     }
+    if let Some(rest) = path.strip_prefix("/fee-limit/")
+        && let Some(end) = rest.find('/')
+        && let Ok(limit) = rest[..end].parse()
+    {
+        (options.max_fee_per_byte, path) = (limit, &rest[end..]);
+    }
     if let Some(rest) = path.strip_prefix(REFERENCE_ORDER_PREFIX)
         && rest.starts_with('/')
     {
@@ -37,7 +45,12 @@ pub fn extract_options(mut request: Request) -> Request {
     {
         (options.includes_pending, path) = (true, rest);
     }
-    *request.uri_mut() = path.parse().unwrap_or_default();
+    // Blaze's base URL ends in a slash, and most of its paths start with one.
+    let result = match path.strip_prefix("/api/v0//") {
+        Some(rest) => format!("/api/v0/{rest}").parse(),
+        None => path.parse(),
+    };
+    *request.uri_mut() = result.unwrap_or_default();
     request.extensions_mut().insert(options);
     request
 }

@@ -2,10 +2,13 @@
 
 use std::{cell::RefCell, collections::BTreeMap, fmt, num::NonZero, sync::Arc};
 
+use itertools::Itertools;
 use lru::LruCache;
 use serde::Deserialize;
 use surge_consensus::{AppliedBlock, BlockHash, Height};
-use surge_ledger::{LedgerState, Output, OutputReference, TransactionId, VerifiedTransaction};
+use surge_ledger::{
+    LedgerState, Output, OutputReference, Slot, TransactionId, VerifiedTransaction,
+};
 use surge_protocol::{
     BranchView, ChainView, ConfirmedBlock, HistoryGap, SubmitError, TransactionLocation,
     mempool::PendingView,
@@ -194,6 +197,19 @@ impl<'a> Chain<'a> {
         Ok(self.get_cached_block(height)?.block.hash)
     }
 
+    /// Returns the height of the first block from `slot` on, or the height after the tip.
+    pub fn find_first_height(&self, slot: Slot) -> ApiResult<Height> {
+        let (mut low, mut high) = (1, self.view.tip().height + 1);
+        while low < high {
+            let middle = Height::midpoint(low, high);
+            match self.get_block(middle)?.slot() < slot {
+                true => low = middle + 1,
+                false => high = middle,
+            }
+        }
+        Ok(low)
+    }
+
     pub fn select_block(&self, selector: BlockSelector) -> ApiResult<BlockRecord> {
         let height = self.select_height(selector)?;
         match self.gap.contains(height) {
@@ -259,7 +275,22 @@ impl<'a> Chain<'a> {
     }
 
     pub fn get_transaction_id(&self, location: TransactionLocation) -> ApiResult<TransactionId> {
-        select_transaction_id(&self.get_transaction_ids(location.height)?, location)
+        Ok(self.get_ids_at([location])?[0])
+    }
+
+    /// Returns the id at each of `locations`. It reads a block's list once for adjacent locations.
+    pub fn get_ids_at(
+        &self,
+        locations: impl IntoIterator<Item = TransactionLocation>,
+    ) -> ApiResult<Vec<TransactionId>> {
+        let mut ids = Vec::new();
+        for (height, locations) in &locations.into_iter().chunk_by(|location| location.height) {
+            let block_ids = self.get_transaction_ids(height)?;
+            for location in locations {
+                ids.push(select_transaction_id(&block_ids, location)?);
+            }
+        }
+        Ok(ids)
     }
 
     /// Returns the block that has a transaction or a genesis entry, if the node has indexed it.
@@ -388,12 +419,8 @@ impl<'a> Chain<'a> {
                 )));
             }
         }
-        for block_spends in confirmed.chunk_by(|left, right| left.1.height == right.1.height) {
-            let ids = self.get_transaction_ids(block_spends[0].1.height)?;
-            for (output_index, location) in block_spends {
-                spenders.insert(*output_index, select_transaction_id(&ids, *location)?);
-            }
-        }
+        let ids = self.get_ids_at(confirmed.iter().map(|(_, location)| *location))?;
+        spenders.extend(confirmed.iter().map(|(index, _)| *index).zip(ids));
         Ok(spenders)
     }
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use axum::http::{StatusCode, Uri, header};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use serde_json::Value;
 use surge_ledger::TransactionError;
 use surge_protocol::SubmitError;
 use surge_storage::StorageError;
@@ -132,23 +133,37 @@ impl IntoResponse for ApiError {
     }
 }
 
-/// Edits the failures of the routes whose status code Lucid ignores, so that it throws.
-pub async fn distinguish_failure_from_absence(uri: Uri, mut response: Response) -> Response {
+pub fn is_sent_by_lucid(headers: &HeaderMap) -> bool {
+    headers.contains_key("lucid")
+}
+
+/// Edits the failures that Lucid would take for an absence, or whose message it would hide.
+pub async fn adapt_error_to_lucid(
+    uri: Uri,
+    headers: HeaderMap,
+    mut response: Response,
+) -> Response {
     let Some(body) = response.extensions().get::<ErrorBody>() else {
         return response;
     };
-    let (field, value) = match Vec::from_iter(uri.path().split('/'))[..] {
+    let (field, value): (_, Value) = match Vec::from_iter(uri.path().split('/'))[..] {
+        // With any other value, it reports only "Could not submit transaction", without the price.
+        ["", "api", "v0", "tx", "submit"]
+            if response.status() == StatusCode::TOO_EARLY && is_sent_by_lucid(&headers) =>
+        {
+            ("status_code", 400.into())
+        }
         // Any other value reads as "no such output".
         ["", "api", "v0", "txs", _, "utxos"] if response.status() != StatusCode::NOT_FOUND => {
-            ("error", "")
+            ("error", "".into())
         }
         // Without a type, an output lacks its script. With this one, Lucid requests the script's
         // JSON, and throws unless that is a native script.
-        ["", "api", "v0", "scripts", _] => ("type", "timelock"),
+        ["", "api", "v0", "scripts", _] => ("type", "timelock".into()),
         _ => return response,
     };
     let mut body = serde_json::json!(body);
-    body[field] = value.into();
+    body[field] = value;
     response.headers_mut().remove(header::CONTENT_LENGTH);
     *response.body_mut() = Json(body).into_response().into_body();
     response

@@ -107,9 +107,6 @@ fn run_with_inputs<T>(
     };
     let inputs = collect_inputs(bytes, resolve_input);
     let evidence = (chain.align_with(&pending)).and_then(|chain| chain.require_evidence());
-    // Released before the scripts run, because every status query can wait for this lock.
-    drop(query);
-    drop(pending);
     let result = run_scripts(&inputs);
     if matches!(result, Err(TransactionError::MissingInput(_))) {
         evidence?;

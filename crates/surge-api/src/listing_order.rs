@@ -17,7 +17,7 @@ use std::time::Duration;
 use axum::response::{IntoResponse, Response};
 use itertools::{Either, Itertools};
 use surge_consensus::{AppliedBlock, Height};
-use surge_ledger::{OutputKey, OutputReference};
+use surge_ledger::{AssetId, Output, OutputKey, OutputReference};
 use tokio::time::Instant;
 
 use super::chain::Chain;
@@ -31,7 +31,7 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(2);
 const ORDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The order of a list of outputs.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub enum ListingOrder {
     #[default]
     Chain,
@@ -39,20 +39,60 @@ pub enum ListingOrder {
     Reference,
 }
 
-/// The list of the outputs with `key` after `block`.
-pub struct Listing<'a> {
-    pub block: &'a AppliedBlock,
-    pub key: &'a OutputKey,
+/// An asset with up to this many outputs is listed by its own index, whoever holds them.
+const MAX_RARE_ASSET_COUNT: usize = 256;
+
+/// The outputs with `key` that hold `asset`, if it is given.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Selection {
+    pub key: OutputKey,
+    pub asset: Option<AssetId>,
     pub order: ListingOrder,
     /// The blocks among whose outputs the node does not know `order`.
     pub unordered_heights: Range<Height>,
+}
+
+impl Selection {
+    /// Selects all outputs with `key`, for a result that does not depend on their order.
+    pub fn new(key: OutputKey) -> Self {
+        Self {
+            key,
+            asset: None,
+            order: ListingOrder::Chain,
+            unordered_heights: 0..0,
+        }
+    }
+
+    pub fn has_asset(&self, output: &Output) -> bool {
+        (self.asset.as_ref()).is_none_or(|asset| output.value().get_quantity(asset) > 0)
+    }
+
+    /// Keeps those of `references`, which are unspent after `block`, that hold the asset.
+    pub fn filter_by_asset(
+        &self,
+        block: &AppliedBlock,
+        references: impl Iterator<Item = OutputReference>,
+    ) -> impl Iterator<Item = OutputReference> {
+        let get_output = (self.asset.as_ref()).map(|_| block.ledger.create_output_lookup());
+        references.filter(move |reference| {
+            (get_output.as_ref()).is_none_or(|get_output| {
+                get_output(reference).is_some_and(|output| self.has_asset(&output))
+            })
+        })
+    }
+}
+
+/// The list of the selected outputs after `block`.
+pub struct Listing<'a> {
+    pub block: &'a AppliedBlock,
+    pub selection: Selection,
 }
 
 impl Chain<'_> {
     pub fn begin_listing<'a>(
         &self,
         block: &'a AppliedBlock,
-        key: &'a OutputKey,
+        key: &OutputKey,
         order: ListingOrder,
     ) -> ApiResult<Listing<'a>> {
         let unordered_heights = match order {
@@ -61,27 +101,58 @@ impl Chain<'_> {
             }
             ListingOrder::Reference => 0..0,
         };
-        Ok(Listing {
-            block,
-            key,
+        let selection = Selection {
             order,
             unordered_heights,
-        })
+            ..Selection::new(key.clone())
+        };
+        Ok(Listing { block, selection })
     }
 }
 
 impl Listing<'_> {
-    /// Iterates over the list or its reverse, without the reference cache.
+    /// Iterates over the list or its reverse, without the cache of lists.
     pub fn iter_references(&self, is_reversed: bool) -> impl Iterator<Item = OutputReference> {
-        let (ledger, heights) = (&self.block.ledger, self.unordered_heights.clone());
-        let references = ledger.iter_provisional_references(self.key, heights, is_reversed);
-        match (self.order, is_reversed) {
+        let (ledger, selection) = (&self.block.ledger, &self.selection);
+        let iter_key = |key| {
+            ledger.iter_provisional_references(
+                key,
+                selection.unordered_heights.clone(),
+                is_reversed,
+            )
+        };
+        let references = match self.list_rare_asset(is_reversed) {
+            Some(references) => Either::Left(references.into_iter()),
+            None => Either::Right(selection.filter_by_asset(self.block, iter_key(&selection.key))),
+        };
+        match (selection.order, is_reversed) {
             (ListingOrder::Chain, _) => Either::Left(references),
             (ListingOrder::Reference, false) => Either::Right(references.sorted_unstable()),
             (ListingOrder::Reference, true) => {
                 Either::Right(references.sorted_unstable_by_key(|reference| Reverse(*reference)))
             }
         }
+    }
+
+    /// Returns the list in chain order or its reverse, if it selects a rare asset.
+    fn list_rare_asset(&self, is_reversed: bool) -> Option<Vec<OutputReference>> {
+        let (ledger, selection) = (&self.block.ledger, &self.selection);
+        let (key, heights) = (
+            OutputKey::Asset(selection.asset.clone()?),
+            selection.unordered_heights.clone(),
+        );
+        if ledger
+            .iter_references(&key, false)
+            .nth(MAX_RARE_ASSET_COUNT)
+            .is_some()
+        {
+            return None;
+        }
+        let get_output = ledger.create_output_lookup();
+        let references = ledger.iter_provisional_references(&key, heights, is_reversed);
+        Some(Vec::from_iter(references.filter(|reference| {
+            get_output(reference).is_some_and(|output| selection.key.matches_output(&output))
+        })))
     }
 
     /// Returns the page of `items`, or `None` if the node lacks the order that decides its items.
@@ -95,7 +166,7 @@ impl Listing<'_> {
         let mut items = items.fuse();
         let previous = (paging.get_offset().checked_sub(1)).and_then(|index| items.nth(index));
         let page = Vec::from_iter(items.by_ref().take(paging.get_size()));
-        if self.unordered_heights.is_empty() {
+        if self.selection.unordered_heights.is_empty() {
             return Some(page);
         }
         let next = items.next();
@@ -111,7 +182,7 @@ impl Listing<'_> {
     /// Returns whether the chain order has the same outputs on each side of the boundary between
     /// `left` and `right`.
     fn is_boundary_known(&self, left: OutputReference, right: OutputReference) -> bool {
-        let (ledger, heights) = (&self.block.ledger, &self.unordered_heights);
+        let (ledger, heights) = (&self.block.ledger, &self.selection.unordered_heights);
         let is_unordered = |reference: &_| ledger.is_unordered(reference, heights);
         if ![left, right].iter().all(is_unordered) {
             return true;
@@ -119,7 +190,7 @@ impl Listing<'_> {
         // The outputs of one transaction are in chain order, unless another one may precede them.
         let id = left.transaction_id;
         id == right.transaction_id
-            && !(ledger.iter_references(self.key, false))
+            && !(ledger.iter_references(&self.selection.key, false))
                 .dedup_by(|first, second| first.transaction_id == second.transaction_id)
                 .tuple_windows()
                 .filter(|(first, second)| {

@@ -1,17 +1,20 @@
 //! Lists the unspent outputs of an address or a credential, one page at a time.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::http::StatusCode;
+use itertools::Either;
 use surge_consensus::{AppliedBlock, BlockHash};
-use surge_ledger::{AssetId, Credential, EncodedOutput, Output, OutputKey, OutputReference};
-use surge_protocol::mempool::PendingView;
+use surge_ledger::{AssetId, Output, OutputKey, OutputReference};
 
 use super::ApiState;
 use super::chain::{BlockSelector, Chain};
 use super::error::{ApiError, ApiResult};
-use super::listing_order::{Listing, ListingOrder};
+use super::listing_order::{Listing, ListingOrder, Selection};
+use super::output_lists::{Balance, OutputList};
 use super::paging::Paging;
+use super::pending_outputs::CreatedOutputs;
 
 /// Most memory for the outputs of one unpaged response: about 300,000 plain ones.
 const MAX_UNPAGED_BYTES: usize = 32 << 20;
@@ -70,27 +73,35 @@ pub fn list_outputs<const MAX_SIZE: usize>(
     asset: Option<&AssetId>,
     paging: Paging<MAX_SIZE>,
 ) -> ApiResult<Option<(BlockHash, Vec<ListedOutput>)>> {
+    let begin_listing = |chain: &Chain, block| {
+        let mut listing = chain.begin_listing(block, key, order)?;
+        listing.selection.asset = asset.cloned();
+        ApiResult::Ok(listing)
+    };
+    let is_reversed = paging.is_reversed();
     match source {
         OutputSource::Block(selector) => {
-            let listing = chain.begin_listing(chain.select_state(selector)?, key, order)?;
-            let page = chain.read_references(&listing, paging.is_reversed(), |references| {
-                select_page(&listing, references, &CreatedOutputs::new(), asset, paging)
-            });
-            Ok(page.map(|page| (listing.block.hash, page)))
+            let listing = begin_listing(chain, chain.select_state(selector)?)?;
+            Ok(chain.read_references(&listing, is_reversed, |references| {
+                select_page(&listing, references, &CreatedOutputs::new(), paging)
+            }))
         }
         OutputSource::Pending => {
-            let pending = chain.state.pending.read_view();
-            let chain = &chain.align_with(&pending)?;
-            let listing = chain.begin_listing(chain.get_verified_tip()?, key, order)?;
-            let (mut references, created) = chain.read_references(&listing, false, |references| {
-                apply_pending(chain, &pending, key, references)
-            });
-            drop(pending);
-            if paging.is_reversed() {
-                references.reverse();
-            }
-            let page = select_page(&listing, references.into_iter(), &created, asset, paging);
-            Ok(page.map(|page| (listing.block.hash, page)))
+            let view = chain.state.pending.read_view();
+            let chain = &chain.align_with(&view)?;
+            let listing = begin_listing(chain, chain.get_verified_tip()?)?;
+            let mut query = chain.state.begin_pending_query(&view);
+            let mut created = chain.list_pending_outputs(&view, &mut query, key);
+            created.retain(|_, output| listing.selection.has_asset(output));
+            Ok(chain.read_references(&listing, is_reversed, |stored| {
+                let references = match is_reversed {
+                    false => Either::Left(stored.chain(created.keys().copied())),
+                    true => Either::Right(created.keys().rev().copied().chain(stored)),
+                };
+                let unspent =
+                    references.filter(|reference| query.find_spender(reference).is_none());
+                select_page(&listing, unspent, &created, paging)
+            }))
         }
     }
 }
@@ -100,9 +111,8 @@ fn select_page<const MAX_SIZE: usize>(
     listing: &Listing,
     references: impl Iterator<Item = OutputReference>,
     created: &CreatedOutputs,
-    asset: Option<&AssetId>,
     paging: Paging<MAX_SIZE>,
-) -> Option<Vec<ListedOutput>> {
+) -> Option<(BlockHash, Vec<ListedOutput>)> {
     let get_output = listing.block.ledger.create_output_lookup();
     let resolve_output = |reference| {
         let pending = created.get(&reference).cloned();
@@ -112,69 +122,31 @@ fn select_page<const MAX_SIZE: usize>(
             output: pending.or_else(|| get_output(&reference))?,
         })
     };
-    match asset {
-        Some(asset) => {
-            let outputs = (references.filter_map(resolve_output))
-                .filter(|listed| listed.output.value().get_quantity(asset) > 0);
-            listing.select_page(paging, outputs, |listed| listed.reference)
-        }
-        None => {
-            let page = listing.select_page(paging, references, |reference| *reference)?;
-            Some(page.into_iter().filter_map(resolve_output).collect())
-        }
-    }
+    let page = listing.select_page(paging, references, |reference| *reference)?;
+    Some((
+        listing.block.hash,
+        page.into_iter().filter_map(resolve_output).collect(),
+    ))
 }
 
-fn get_credential(key: &OutputKey) -> Option<Credential> {
-    match key {
-        OutputKey::Address(address) => Some(address.payment_credential()),
-        OutputKey::Payment(credential) | OutputKey::Stake(credential) => Some(*credential),
-        OutputKey::Asset(_) | OutputKey::ReferenceScript(_) => None,
-    }
+/// Returns the total of the outputs with `key` at the tip.
+pub fn sum_balance(chain: &Chain, key: OutputKey) -> ApiResult<Arc<OutputList<Balance>>> {
+    Ok(chain.get_list(&Listing {
+        block: chain.get_verified_tip()?,
+        selection: Selection::new(key),
+    }))
 }
 
-type CreatedOutputs = indexmap::IndexMap<OutputReference, Output>;
-
-/// Appends the pending outputs with `key` to `references`, and removes what pending transactions spend.
-fn apply_pending(
-    chain: &Chain,
-    pending: &PendingView,
-    key: &OutputKey,
-    references: impl Iterator<Item = OutputReference>,
-) -> (Vec<OutputReference>, CreatedOutputs) {
-    let credential = get_credential(key);
-    let mut query = chain.state.begin_pending_query(pending);
-    let is_match = |output: EncodedOutput| {
-        credential.is_none_or(|credential| output.may_have_credential(&credential))
-            && key.matches_output(&output.to_output())
-    };
-    let mut created: CreatedOutputs = (chain.branch.endorser_blocks.iter())
-        .flat_map(|(_, eb)| eb.diff.created())
-        .filter(|(_, output)| {
-            credential.is_none_or(|credential| output.may_have_credential(&credential))
-        })
-        .map(|(reference, output)| (reference, output.to_output()))
-        .filter(|(_, output)| key.matches_output(output))
-        .collect();
-    let transactions =
-        query.list_transactions(|transaction| transaction.encoded_outputs().any(is_match));
-    created.extend(
-        (transactions.iter())
-            .flat_map(|transaction| transaction.iter_outputs())
-            .filter(|(_, output)| is_match(*output))
-            .map(|(reference, output)| (reference, output.to_output())),
-    );
-    let unspent = (references.chain(created.keys().copied()))
-        .filter(|reference| query.find_spender(reference).is_none());
-    (unspent.collect(), created)
-}
-
-/// Indexes the outputs of each new block, so that queries rarely have to.
+/// Indexes the outputs of each new block and advances the cached lists, so that queries rarely have to.
 pub async fn maintain_indexes(state: Arc<ApiState>) {
     let mut receiver = state.view.subscribe();
     while receiver.changed().await.is_ok() {
-        let ledger = state.get_view().chain.tip().ledger.clone();
+        let (state, view) = (state.clone(), state.get_view().chain);
+        let update = move || {
+            view.tip().ledger.index_layers();
+            state.output_lists.follow_chain(&view, Instant::now());
+        };
         // After a failure, the next query builds the index.
-        drop(tokio::task::spawn_blocking(move || ledger.index_layers()).await);
+        drop(tokio::task::spawn_blocking(update).await);
     }
 }

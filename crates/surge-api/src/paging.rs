@@ -1,11 +1,13 @@
 //! Selects one page of a list.
 
+use std::iter::Rev;
 use std::num::NonZeroU32;
 
+use itertools::Either;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
-use super::error::{ApiResult, check_count};
+use super::error::check_count;
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 
@@ -47,18 +49,15 @@ pub struct Paging<const MAX_SIZE: usize> {
 impl<const MAX_SIZE: usize> Paging<MAX_SIZE> {
     /// Returns the page of `items`, which are in chain order.
     pub fn select_page<T>(&self, items: impl DoubleEndedIterator<Item = T>) -> Vec<T> {
-        match self.is_reversed() {
-            false => self.select_ordered_page(items),
-            true => self.select_ordered_page(items.rev()),
-        }
+        self.select_ordered_page(self.orient_items(items))
     }
 
-    /// Like [`Self::select_page`], but fails if any item up to the end of the page does.
-    pub fn try_select_page<T>(
-        &self,
-        items: impl DoubleEndedIterator<Item = ApiResult<T>>,
-    ) -> ApiResult<Vec<T>> {
-        itertools::process_results(items, |items| self.select_page(items))
+    /// Iterates over `items`, which are in chain order, in the requested direction.
+    pub fn orient_items<I: DoubleEndedIterator>(&self, items: I) -> Either<I, Rev<I>> {
+        match self.is_reversed() {
+            false => Either::Left(items),
+            true => Either::Right(items.rev()),
+        }
     }
 
     /// Returns the page of `items`, which are in the order that [`Self::is_reversed`] gives.

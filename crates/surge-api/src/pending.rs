@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use surge_ledger::{TransactionId, VerifiedTransaction};
 use surge_protocol::ChainView;
-use surge_protocol::mempool::{PendingChange, PendingQuery, PendingView};
+use surge_protocol::mempool::{PendingChange, PendingOutputIndex, PendingQuery, PendingView};
 use tokio::sync::watch;
 
 use super::ApiState;
@@ -21,6 +21,8 @@ pub struct PendingTransactions {
     view: Mutex<Arc<PendingView>>,
     /// Changes that arrived while `view` was locked, which the state machine must not wait for.
     unapplied: Mutex<Vec<PendingChange>>,
+    /// Locked only to update it and to take a snapshot.
+    output_index: Mutex<PendingOutputIndex>,
     latencies_ms: Mutex<VecDeque<u32>>,
     changes: watch::Sender<()>,
     pub subscriptions: PendingSubscriptions,
@@ -59,6 +61,7 @@ impl PendingTransactions {
         Self {
             view: Mutex::new(PendingView::new(chain).into()),
             unapplied: Mutex::default(),
+            output_index: Mutex::default(),
             latencies_ms: Mutex::default(),
             changes: watch::Sender::default(),
             subscriptions: PendingSubscriptions::default(),
@@ -95,6 +98,12 @@ impl PendingTransactions {
     #[cfg(test)]
     pub fn is_view_locked(&self) -> bool {
         self.view.is_locked()
+    }
+
+    pub fn get_output_index(&self, view: &PendingView) -> PendingOutputIndex {
+        let mut index = self.output_index.lock();
+        index.follow_view(view);
+        index.clone()
     }
 
     fn update_view(&self, view: &mut Arc<PendingView>) {

@@ -52,15 +52,7 @@ impl RateLimiter {
 
     /// Takes `count` tokens. Fails with 400 if no bucket can hold them, and else with 429.
     pub fn charge_requests(&self, client: ClientId, count: usize, now: Instant) -> ApiResult<()> {
-        let Some(count) = u32::try_from(count)
-            .ok()
-            .filter(|count| *count <= self.burst)
-        else {
-            return Err(ApiError::bad_request(format!(
-                "the batch counts as {count} requests, which exceeds this client's burst of {}; split it",
-                self.burst
-            )));
-        };
+        let count = self.check_burst(count)?;
         self.update_buckets(client, now, |buckets| {
             match self.take_tokens(&mut buckets.requests, count, now) {
                 true => Ok(()),
@@ -77,6 +69,25 @@ impl RateLimiter {
                 false => Err(self.get_delay(buckets.requests, 1, now)),
             }
         })
+    }
+
+    /// Takes all but one of `count` tokens, even if the bucket lacks them.
+    pub fn charge_remainder(&self, client: ClientId, count: usize, now: Instant) -> ApiResult<()> {
+        let duration = self.interval * self.check_burst(count)?.saturating_sub(1);
+        self.update_buckets(client, now, |buckets| {
+            buckets.requests = now.max(buckets.requests) + duration
+        });
+        Ok(())
+    }
+
+    fn check_burst(&self, count: usize) -> ApiResult<u32> {
+        let result = u32::try_from(count)
+            .ok()
+            .filter(|count| *count <= self.burst);
+        result.ok_or_else(|| ApiError::bad_request(format!(
+            "the batch counts as {count} requests, which exceeds this client's burst of {}; split it",
+            self.burst
+        )))
     }
 
     /// Permits reading the body of a batch, whose cost is unknown until then.

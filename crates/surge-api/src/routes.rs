@@ -16,7 +16,7 @@ use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::access::{AccessControl, attach_client, check_access};
-use super::error::{ApiError, ApiResult, convert_rejection, distinguish_failure_from_absence};
+use super::error::{ApiError, ApiResult, adapt_error_to_lucid, convert_rejection};
 use super::limits::enforce_limits;
 use super::metrics::record_route;
 use super::openapi::{Document, QueryParameters, add_error_responses, check_query_parameters};
@@ -84,7 +84,7 @@ pub fn create_router(
         .layer((
             from_fn_with_state(state.clone(), record_route),
             create_cors_layer(),
-            map_response(distinguish_failure_from_absence),
+            map_response(adapt_error_to_lucid),
             map_response(convert_rejection),
         ))
         .with_state(RouterState { state, submitter })

@@ -152,7 +152,6 @@ fn search_transactions<T>(
     let value = pending
         .iter_transactions()
         .find_map(|found| search_transaction(found));
-    drop(pending);
     match value {
         Some(value) => Ok(Some(value)),
         None if aligned.view.tip().hash == chain.view.tip().hash => result,

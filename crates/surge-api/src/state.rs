@@ -6,7 +6,9 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
-use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Genesis, Height, Timestamp};
+use surge_consensus::{
+    AppliedBlock, ChainConfig, EpochContext, Genesis, Height, Parameters, Timestamp,
+};
 use surge_ledger::Slot;
 use surge_protocol::mempool::FeeFloor;
 use surge_protocol::{
@@ -25,11 +27,11 @@ use super::blockfrost::BlockTotals;
 use super::chain::Chain;
 use super::error::ApiResult;
 use super::genesis_outputs::GenesisOutputs;
-use super::history::Indexer;
+use super::history::{Indexer, SpanCache, SupplyCache};
 use super::metrics::ApiMetrics;
+use super::output_lists::OutputLists;
 use super::pending::PendingTransactions;
 use super::quota::{CLIENT_QUOTA, ClientQuota};
-use super::reference_cache::ReferenceCache;
 
 /// Most lookups for submissions that run at once.
 const SUBMISSION_THREAD_COUNT: usize = 4;
@@ -65,6 +67,7 @@ pub struct ApiState {
     pub(super) config: Arc<ChainConfig>,
     pub(super) start_time: Timestamp,
     pub(super) genesis: GenesisOutputs,
+    pub(super) genesis_parameters: Arc<Parameters>,
     pub(super) database: Arc<Database>,
     pub(super) submissions: mpsc::Sender<Submission>,
     pub(super) metrics: Arc<Metrics>,
@@ -76,7 +79,9 @@ pub struct ApiState {
     pub(super) block_totals: BlockTotals,
     pub(super) pending: PendingTransactions,
     pub(super) fee_floor: Mutex<FeeFloor>,
-    pub(super) reference_cache: ReferenceCache,
+    pub(super) output_lists: OutputLists,
+    pub(super) history_spans: SpanCache,
+    pub(super) supplies: SupplyCache,
     pub(super) output_order: OutputOrder,
 
     /// The protocol's time, the host's uptime and the wall clock's time.
@@ -106,6 +111,7 @@ impl ApiState {
             config,
             start_time: get_time(),
             genesis: GenesisOutputs::new(&genesis.ledger),
+            genesis_parameters: genesis.parameters.clone().into(),
             output_order: OutputOrder::default(),
             database,
             submissions,
@@ -119,7 +125,9 @@ impl ApiState {
             indexer: Indexer::new(confirmed),
             block_totals: BlockTotals::default(),
             fee_floor: Mutex::default(),
-            reference_cache: ReferenceCache::default(),
+            output_lists: OutputLists::default(),
+            history_spans: SpanCache::default(),
+            supplies: SupplyCache::default(),
 
             submission_quota: ClientQuota::with_thread_count(SUBMISSION_THREAD_COUNT),
         })

@@ -25,6 +25,7 @@ use super::ApiState;
 use super::access::ClientId;
 use super::chain::Chain;
 use super::error::{ApiError, ApiResult, check_count};
+use super::price::describe_price;
 use super::state::QueryClass;
 use super::types::TransactionStatus;
 
@@ -100,7 +101,28 @@ impl Submitter {
                     .unwrap_or_else(|error| Outcome::Final(Err(error))),
             );
         }
-        self.resolve_refusals(outcomes).await
+        let mut results = self.resolve_refusals(outcomes).await;
+        self.add_prices(&mut results, transactions);
+        results
+    }
+
+    /// Names the price in each 425, because no SDK reads `/v1/fees`.
+    fn add_prices(&self, results: &mut [ApiResult<TransactionId>], transactions: &[&[u8]]) {
+        let prices = LazyCell::new(|| {
+            self.state
+                .get_fees()
+                .ok()
+                .zip(self.state.get_epoch_context().ok())
+        });
+        for (result, bytes) in results.iter_mut().zip(transactions) {
+            if let Err(error) = result
+                && error.status == StatusCode::TOO_EARLY
+                && let Some((fees, context)) = &*prices
+                && let Some(price) = describe_price(fees, &context.parameters, bytes)
+            {
+                error.message = format!("{}; {price}", error.message);
+            }
+        }
     }
 
     /// Turns the refusal of each transaction that the node knows into another answer.

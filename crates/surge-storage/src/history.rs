@@ -121,6 +121,8 @@ pub struct IndexedBlock {
     /// The address of each output that the block leaves, and `None` for each older one that it spends.
     pub owners: Vec<(OutputReference, Option<Address>)>,
     pub totals: Totals,
+    /// Whether `postings` has the terms of certificates and endorsements, which earlier releases lack.
+    pub has_stake_terms: bool,
 }
 
 /// The blocks that the index covers: those above `base_height`, up to `height`.
@@ -133,6 +135,9 @@ pub struct IndexedRange {
     /// The `base_height` and the last valid height from before [`HistoryIndex::move_base`].
     #[n(2)]
     pub earlier_heights: Option<(Height, Height)>,
+    /// Every indexed block above it has [`IndexedBlock::has_stake_terms`]. `None` stands for `height`.
+    #[n(3)]
+    pub stake_base_height: Option<Height>,
 }
 
 impl IndexedRange {
@@ -225,6 +230,7 @@ impl HistoryIndex {
         let earlier = self.get_range()?;
         let range = IndexedRange {
             base_height: height,
+            stake_base_height: None,
             height,
             earlier_heights: earlier
                 .map(|range| (range.base_height, range.height.min(max_valid_height))),
@@ -279,6 +285,9 @@ impl HistoryIndex {
                 batch.remove(&self.keyspace, table.join(&[], range.height));
             }
             range.height -= 1;
+            range
+                .stake_base_height
+                .take_if(|base| *base >= range.height);
             self.commit_block(batch, range, self.get_totals(range.height)?)?;
         }
         self.sync()
@@ -290,6 +299,8 @@ impl HistoryIndex {
         let totals = self
             .get_totals(range.height)?
             .combine(block.totals, u128::strict_add);
+        range.stake_base_height =
+            (block.has_stake_terms).then(|| range.stake_base_height.unwrap_or(range.height));
         range.height += 1;
         let (mut batch, keyspace) = (self.engine.batch(), &self.keyspace);
         for (reference, address) in &block.owners {

@@ -3,19 +3,19 @@
 use axum::Extension;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
-use itertools::Itertools;
 use serde_json::json;
 use surge_ledger::OutputKey;
 
 use super::Paging;
+use super::account_history::sum_withdrawals;
 use super::addresses::list_address_outputs;
-use super::format::{encode_bech32, sum_amounts};
+use super::format::{Amount, encode_bech32};
 use crate::access::Client;
 use crate::base_url::BaseUrlOptions;
 use crate::chain::Chain;
 use crate::error::ApiResult;
 use crate::history::Term;
-use crate::outputs::iter_unspent;
+use crate::outputs::sum_balance;
 use crate::owner::parse_account;
 use crate::paths::AddressPath;
 use crate::routes::SharedState;
@@ -34,10 +34,7 @@ pub async fn describe_account(
             chain.get_current_ledger()?.get_account(&credential),
             chain.request_history(&client)?,
         );
-        let withdrawals = history.iter_matches(&Term::Withdrawal(credential))?;
-        let withdrawn = withdrawals
-            .map_ok(|found| found.quantity)
-            .sum::<ApiResult<i128>>()?;
+        let withdrawn = sum_withdrawals(&history, credential)?;
         // An account of the genesis has no registration.
         let action_height = match account {
             Some(_) => Some(
@@ -92,8 +89,11 @@ pub async fn list_account_assets(
 ) -> ApiResult<Response> {
     let key = OutputKey::Stake(parse_account(&state, &path.address)?);
     let describe = move |chain: &Chain| {
-        let amounts = sum_amounts(iter_unspent(chain.get_verified_tip()?, &key));
-        Ok(paging.select_page(amounts.into_iter().skip(1)))
+        let balance = &sum_balance(chain, key)?.aggregate;
+        let page = paging.select_page(balance.assets.iter()).into_iter();
+        Ok(Vec::from_iter(page.map(|(asset, quantity)| {
+            Amount::new(Some(asset), *quantity)
+        })))
     };
     state.query_json(QueryClass::Bulk, describe).await
 }

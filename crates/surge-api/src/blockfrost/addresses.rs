@@ -3,7 +3,6 @@
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use surge_consensus::Height;
@@ -11,13 +10,13 @@ use surge_ledger::{Credential, OutputKey, RewardAddress};
 use utoipa::IntoParams;
 
 use super::Paging;
-use super::format::{OutputDescription, describe_output, get_slot_time, sum_amounts};
+use super::format::{Amount, OutputDescription, describe_output, get_slot_time};
 use crate::access::Client;
 use crate::base_url::BaseUrlOptions;
-use crate::chain::{BlockSelector, Chain, select_transaction_id};
+use crate::chain::{BlockSelector, Chain};
 use crate::error::{ApiError, ApiResult};
-use crate::history::Term;
-use crate::outputs::{OutputSource, iter_unspent, list_outputs};
+use crate::history::{Match, Term, get_position};
+use crate::outputs::{OutputSource, list_outputs, sum_balance};
 use crate::owner::parse_owner;
 use crate::paths::AddressPath;
 use crate::routes::SharedState;
@@ -42,9 +41,15 @@ pub async fn describe_address(
     let is_byron = bech32::decode(&path.address).is_err();
     let describe = move |chain: &Chain| {
         let network_id = chain.state.get_network_id();
+        let balance = &sum_balance(chain, key)?.aggregate;
+        let assets =
+            (balance.assets.iter()).map(|(asset, quantity)| Amount::new(Some(asset), *quantity));
+        let amounts = [Amount::new(None, balance.lovelace)]
+            .into_iter()
+            .chain(assets);
         Ok(json!({
             "address": path.address,
-            "amount": sum_amounts(iter_unspent(chain.get_verified_tip()?, &key)),
+            "amount": Vec::from_iter(amounts),
             "stake_address": stake.map(|credential| RewardAddress { network_id, credential }.to_string()),
             "type": if is_byron { "byron" } else { "shelley" },
             "script": matches!(payment, Credential::Script(_)),
@@ -144,42 +149,34 @@ fn parse_bound(text: Option<&str>, default: (Height, u32)) -> ApiResult<(Height,
 }
 
 /// Returns one page of the transactions in `range` that match `term`.
-pub fn describe_history(
+pub fn select_history(
     chain: &Chain,
     client: &Client,
     term: &Term,
     range: &HistoryRange,
     paging: Paging,
-) -> ApiResult<Vec<Value>> {
+) -> ApiResult<Vec<Match>> {
     let from = parse_bound(range.from.as_deref(), (0, 0))?;
     let to = parse_bound(range.to.as_deref(), (Height::MAX, u32::MAX))?;
     if from > to {
         return Err(ApiError::bad_request("`from` must not be above `to`"));
     }
-    let history = chain.request_history(client)?;
-    let locations = history
-        .iter_range(term, from.0..=to.0)?
-        .map_ok(|found| found.location);
-    let locations = paging.try_select_page(
-        locations.filter_ok(|location| (from..=to).contains(&(location.height, location.index))),
-    )?;
-    let mut descriptions = Vec::new();
-    for locations in locations.chunk_by(|left, right| left.height == right.height) {
-        let height = locations[0].height;
-        let (ids, slot) = (
-            chain.get_transaction_ids(height)?,
-            chain.get_block(height)?.slot(),
-        );
-        for location in locations {
-            descriptions.push(json!({
-                "tx_hash": select_transaction_id(&ids, *location)?,
-                "tx_index": location.index,
-                "block_height": height,
-                "block_time": get_slot_time(&chain.state.config, slot),
-            }));
-        }
-    }
-    Ok(descriptions)
+    let positions = get_position(from.0, from.1)..=get_position(to.0, to.1);
+    (chain.request_history(client)?).select_matches(term, positions, paging)
+}
+
+pub fn describe_matches(chain: &Chain, matches: &[Match]) -> ApiResult<Vec<Value>> {
+    let ids = chain.get_ids_at(matches.iter().map(|found| found.location))?;
+    let descriptions = matches.iter().zip(ids).map(|(found, id)| {
+        let slot = chain.get_cached_block(found.location.height)?.slot();
+        Ok(json!({
+            "tx_hash": id,
+            "tx_index": found.location.index,
+            "block_height": found.location.height,
+            "block_time": get_slot_time(&chain.state.config, slot),
+        }))
+    });
+    descriptions.collect()
 }
 
 /// Lists the transactions that spend from or pay to an address, in chain order.
@@ -192,6 +189,11 @@ pub async fn list_address_transactions(
     Query(range): Query<HistoryRange>,
 ) -> ApiResult<Response> {
     let term = parse_owner(&state, &path.address)?.into();
-    let describe = move |chain: &Chain| describe_history(chain, &client, &term, &range, paging);
+    let describe = move |chain: &Chain| {
+        describe_matches(
+            chain,
+            &select_history(chain, &client, &term, &range, paging)?,
+        )
+    };
     state.query_json(QueryClass::History, describe).await
 }

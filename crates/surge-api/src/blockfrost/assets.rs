@@ -6,14 +6,13 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use indexmap::IndexMap;
 use pallas_primitives::{BigInt, PlutusData};
 use serde::Serialize;
 use serde_json::{Value, json, value::RawValue};
 use surge_crypto::Hash28;
-use surge_ledger::{Address, AssetId, OutputKey, OutputReference};
+use surge_ledger::{AssetId, OutputKey};
 
-use super::addresses::{HistoryRange, describe_history};
+use super::addresses::{HistoryRange, describe_matches, select_history};
 use super::format::encode_bech32;
 use super::json::{convert_token_metadata, decode_datum};
 use super::{MintMetadata, Paging};
@@ -21,7 +20,8 @@ use crate::access::Client;
 use crate::base_url::BaseUrlOptions;
 use crate::chain::Chain;
 use crate::error::{ApiError, ApiResult};
-use crate::history::{Match, Term};
+use crate::history::{ALL_POSITIONS, Match, Term};
+use crate::output_lists::Holders;
 use crate::outputs::iter_unspent;
 use crate::paths::AssetPath;
 use crate::routes::SharedState;
@@ -212,20 +212,19 @@ pub async fn list_asset_mints(
     Query(paging): Query<Paging>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
-        let mints = paging.try_select_page(
-            chain
-                .request_history(&client)?
-                .iter_matches(&Term::Mint(path.asset.clone()))?,
-        )?;
+        let term = Term::Mint(path.asset.clone());
+        let mints =
+            (chain.request_history(&client)?).select_matches(&term, ALL_POSITIONS, paging)?;
         let mints = require_known_asset(chain, &client, &path.asset, mints)?;
-        let descriptions = mints.iter().map(|mint| {
-            Ok(json!({
-                "tx_hash": chain.get_transaction_id(mint.location)?,
+        let ids = chain.get_ids_at(mints.iter().map(|mint| mint.location))?;
+        let descriptions = mints.iter().zip(ids).map(|(mint, id)| {
+            json!({
+                "tx_hash": id,
                 "action": if mint.quantity > 0 { "minted" } else { "burned" },
                 "amount": mint.quantity.to_string(),
-            }))
+            })
         });
-        descriptions.collect::<ApiResult<Value>>()
+        Ok(Value::from_iter(descriptions))
     };
     state.query_json(QueryClass::History, describe).await
 }
@@ -240,14 +239,17 @@ pub async fn list_asset_transactions(
     Query(range): Query<HistoryRange>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
-        let page = describe_history(
+        let page = select_history(
             chain,
             &client,
             &Term::Asset(path.asset.clone()),
             &range,
             paging,
         )?;
-        require_known_asset(chain, &client, &path.asset, page)
+        describe_matches(
+            chain,
+            &require_known_asset(chain, &client, &path.asset, page)?,
+        )
     };
     state.query_json(QueryClass::History, describe).await
 }
@@ -262,31 +264,17 @@ pub async fn list_asset_addresses(
     Query(paging): Query<Paging>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
-        let mut holdings = IndexMap::<Address, (OutputReference, u128)>::new();
-        let (tip, key) = (
-            chain.get_verified_tip()?,
-            OutputKey::Asset(path.asset.clone()),
-        );
-        let listing = chain.begin_listing(tip, &key, options.listing_order)?;
-        let get_output = tip.ledger.create_output_lookup();
-        for reference in listing.iter_references(false) {
-            if let Some(output) = get_output(&reference) {
-                let (_, quantity) = holdings.entry(output.address()).or_insert((reference, 0));
-                *quantity += u128::from(output.value().get_quantity(&path.asset));
-            }
-        }
-        if paging.is_reversed() {
-            holdings.reverse();
-        }
-        let Some(page) =
-            listing.select_page(paging, holdings.into_iter(), |(_, (oldest, _))| *oldest)
+        let key = OutputKey::Asset(path.asset.clone());
+        let listing =
+            chain.begin_listing(chain.get_verified_tip()?, &key, options.listing_order)?;
+        let list = chain.get_list::<Holders>(&listing);
+        let holders = paging.orient_items(list.aggregate.0.iter());
+        let Some(page) = listing.select_page(paging, holders, |(index, _)| list.references[*index])
         else {
             return Ok(None);
         };
         let page = require_known_asset(chain, &client, &path.asset, page)?.into_iter();
-        let rows = page.map(
-            |(address, (_, quantity))| json!({"address": address, "quantity": quantity.to_string()}),
-        );
+        let rows = page.map(|(index, quantity)| json!({"address": list.rows[*index].0, "quantity": quantity.to_string()}));
         Ok(Some(Json(Value::from_iter(rows)).into_response()))
     };
     state.query_page(QueryClass::Bulk, describe).await
@@ -301,30 +289,18 @@ pub async fn list_policy_assets(
     Query(paging): Query<Paging>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
-        let genesis_assets = chain
-            .state
-            .genesis
-            .assets()
-            .iter()
-            .filter(|(asset, _)| asset.policy == policy);
-        let mut supplies: IndexMap<_, _> = genesis_assets
-            .map(|(asset, (_, quantity))| (asset.name.clone(), *quantity))
-            .collect();
-        for mint in chain
-            .request_history(&client)?
-            .iter_matches(&Term::PolicyMint(policy))?
-        {
-            let mint = mint?;
-            *supplies.entry(mint.asset_name).or_default() += mint.quantity;
-        }
+        let supplies = chain.request_history(&client)?.sum_supplies(policy)?;
         if supplies.is_empty() {
             return Err(ApiError::not_found(format!(
                 "policy {policy} has never minted an asset"
             )));
         }
-        let page = paging.select_page(supplies.into_iter()).into_iter();
+        let page = paging.select_page(supplies.iter()).into_iter();
         Ok(Value::from_iter(page.map(|(name, quantity)| {
-            let asset = AssetId { policy, name };
+            let asset = AssetId {
+                policy,
+                name: name.clone(),
+            };
             json!({"asset": asset.to_string(), "quantity": quantity.to_string()})
         })))
     };

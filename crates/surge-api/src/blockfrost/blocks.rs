@@ -15,7 +15,7 @@ use super::Paging;
 use super::format::{encode_bech32, get_slot_time};
 use crate::chain::{BlockSelector, Chain};
 use crate::error::ApiResult;
-use crate::history::compute_totals;
+use crate::history::{History, compute_totals, require_current_index};
 use crate::paths::BlockPath;
 use crate::routes::SharedState;
 use crate::state::QueryClass;
@@ -33,23 +33,39 @@ impl Default for BlockTotals {
 
 impl BlockTotals {
     /// Returns `None` if the node lacks the bytes of the block's transactions.
-    fn find_totals(&self, chain: &Chain, record: &BlockRecord) -> Option<Totals> {
+    fn find_totals(
+        &self,
+        chain: &Chain,
+        record: &BlockRecord,
+        history: Option<&History>,
+    ) -> Option<Totals> {
         if let Some(totals) = self.0.lock().get(&record.block.hash) {
             return Some(*totals);
         }
-        let totals = compute_totals(&chain.decode_block_transactions(record).ok()?);
+        let history = history.filter(|_| chain.require_unpruned(record.height()).is_ok());
+        let totals = match history.and_then(|history| history.find_block_totals(record.height())) {
+            Some(totals) => totals,
+            None => compute_totals(&chain.decode_block_transactions(record).ok()?),
+        };
         self.0.lock().put(record.block.hash, totals);
         Some(totals)
     }
 }
 
-fn create_description(chain: &Chain, selector: BlockSelector) -> ApiResult<Value> {
+fn create_description(
+    chain: &Chain,
+    selector: BlockSelector,
+    history: Option<&History>,
+) -> ApiResult<Value> {
     let (config, record) = (&chain.state.config, chain.select_block(selector)?);
     let (header, slot) = (record.block.header.as_ref(), record.slot());
     let certificate = header.map(|header| &header.operational_certificate);
     let depth = chain.view.tip().height - record.height();
     let next_block = (depth > 0).then(|| chain.get_block_hash(record.height() + 1));
-    let totals = chain.state.block_totals.find_totals(chain, &record);
+    let totals = chain
+        .state
+        .block_totals
+        .find_totals(chain, &record, history);
     Ok(json!({
         "hash": record.block.hash,
         "height": record.height(),
@@ -73,9 +89,11 @@ fn create_description(chain: &Chain, selector: BlockSelector) -> ApiResult<Value
 
 fn describe_heights(chain: &Chain, mut heights: Vec<Height>) -> ApiResult<Value> {
     heights.sort_unstable();
+    // It has the sums, which otherwise need every transaction of the page's blocks.
+    let history = (require_current_index(chain.state).and_then(|()| chain.read_history())).ok();
     heights
         .into_iter()
-        .map(|height| create_description(chain, BlockSelector::Height(height)))
+        .map(|height| create_description(chain, BlockSelector::Height(height), history.as_ref()))
         .collect()
 }
 
@@ -85,7 +103,7 @@ pub async fn describe_block(
     State(state): SharedState,
     Path(path): Path<BlockPath>,
 ) -> ApiResult<Response> {
-    let describe = move |chain: &Chain| create_description(chain, path.block);
+    let describe = move |chain: &Chain| create_description(chain, path.block, None);
     state.query_json(QueryClass::Address, describe).await
 }
 

@@ -27,6 +27,16 @@ pub struct Amount {
     quantity: String,
 }
 
+impl Amount {
+    /// Without `asset`, the unit is lovelace.
+    pub fn new(asset: Option<&AssetId>, quantity: u128) -> Self {
+        Self {
+            unit: asset.map_or("lovelace".into(), AssetId::to_string),
+            quantity: quantity.to_string(),
+        }
+    }
+}
+
 /// A page has a hundred of these, for which a `serde_json::Value` is too slow.
 #[derive(Serialize)]
 pub struct OutputDescription {
@@ -52,13 +62,7 @@ pub fn sum_amounts(outputs: impl IntoIterator<Item = Output>) -> Vec<Amount> {
             *totals.entry(asset).or_default() += u128::from(quantity);
         }
     }
-    let amounts = totals.into_iter().map(|(asset, quantity)| {
-        let unit = asset.map_or("lovelace".into(), |asset| asset.to_string());
-        Amount {
-            unit,
-            quantity: quantity.to_string(),
-        }
-    });
+    let amounts = (totals.iter()).map(|(asset, quantity)| Amount::new(asset.as_ref(), *quantity));
     amounts.collect()
 }
 

@@ -4,7 +4,7 @@ use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use serde::Serialize;
 use serde_json::{Value, json};
-use surge_ledger::{OutputKey, VerifiedTransaction};
+use surge_ledger::OutputKey;
 
 use super::Paging;
 use super::format::describe_output;
@@ -22,26 +22,16 @@ use crate::state::QueryClass;
 fn list_pending(chain: &Chain, key: Option<&OutputKey>, paging: Paging) -> ApiResult<Vec<Value>> {
     let view = chain.state.pending.read_view();
     let chain = chain.align_with(&view)?;
-    let ledger = &chain.get_verified_tip()?.ledger;
-    let is_match = |transaction: &VerifiedTransaction| {
-        let created = transaction
-            .encoded_outputs()
-            .map(|output| output.to_output());
-        let spent = transaction.inputs().iter().filter_map(|input| {
-            match view.get_transaction(input.transaction_id) {
-                Some(parent) => parent.get_output(input.index),
-                None => ledger.get_output(input),
-            }
-        });
-        key.is_none_or(|key| {
-            created
-                .chain(spent)
-                .any(|output| key.matches_output(&output))
-        })
+    chain.require_evidence()?;
+    let page = match key {
+        Some(key) => paging.select_page(chain.list_pending_transactions(&view, key)?.into_iter()),
+        None => {
+            let mut query = chain.state.begin_pending_query(&view);
+            let selected = (view.branch().endorser_blocks.iter())
+                .flat_map(|(_, eb)| eb.diff.transaction_ids().iter().copied());
+            paging.select_page(selected.chain(query.iter_listed().map(|listed| listed.id())))
+        }
     };
-    let pending =
-        (chain.state).list_pending(&view, |found| key.is_none() || found.is_some_and(is_match));
-    let page = paging.select_page(pending.into_iter().map(|(id, _)| id));
     Ok(Vec::from_iter(page.iter().map(|id| json!({"tx_hash": id}))))
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Outside `/mempool`, a transaction appears once a block includes it. Only `/v1` tells whether it is confirmed.
 
+mod account_history;
 mod accounts;
 mod addresses;
 mod assets;
@@ -13,6 +14,7 @@ mod json;
 mod mempool;
 mod network;
 mod ogmios;
+mod parameters;
 mod redeemers;
 mod scripts;
 mod transactions;
@@ -35,12 +37,14 @@ pub fn create_router() -> OpenApiRouter<RouterState> {
         .routes(routes!(network::describe_genesis))
         .routes(routes!(network::list_eras))
         .routes(routes!(network::describe_epoch))
-        .routes(routes!(network::describe_parameters))
+        .routes(routes!(parameters::describe_parameters))
+        .routes(routes!(network::describe_network))
         .routes(routes!(blocks::describe_block))
         .routes(routes!(blocks::list_block_transactions))
         .routes(routes!(blocks::list_next_blocks))
         .routes(routes!(blocks::list_previous_blocks))
         .routes(routes!(transactions::submit_transaction))
+        .routes(routes!(transactions::submit_like_submit_api))
         .routes(routes!(transactions::describe_transaction))
         .routes(routes!(transactions::get_transaction_cbor))
         .routes(routes!(transactions::list_transaction_outputs))
@@ -59,6 +63,11 @@ pub fn create_router() -> OpenApiRouter<RouterState> {
         .routes(routes!(accounts::describe_account))
         .routes(routes!(accounts::list_account_outputs))
         .routes(routes!(accounts::list_account_assets))
+        .routes(routes!(account_history::list_registrations))
+        .routes(routes!(account_history::list_delegations))
+        .routes(routes!(account_history::list_account_withdrawals))
+        .routes(routes!(account_history::list_rewards))
+        .routes(routes!(account_history::list_account_transactions))
         .routes(routes!(assets::describe_asset))
         .routes(routes!(assets::list_asset_mints))
         .routes(routes!(assets::list_asset_transactions))

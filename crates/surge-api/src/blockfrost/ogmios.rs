@@ -24,6 +24,9 @@ pub struct EvaluationRequest {
     cbor: HexBytes,
     #[serde(default)]
     additional_utxo_set: Vec<(AdditionalReference, AdditionalOutput<AdditionalScript>)>,
+    /// Blaze misspells the name, and its outputs lack their assets. Blockfrost ignores them too.
+    #[serde(default, rename = "additionalUtxoset")]
+    _blaze_outputs: serde::de::IgnoredAny,
 }
 
 impl EvaluationRequest {
@@ -36,6 +39,7 @@ impl EvaluationRequest {
         Ok(Self {
             cbor: HexBytes(cbor),
             additional_utxo_set: Vec::new(),
+            _blaze_outputs: serde::de::IgnoredAny,
         })
     }
 

@@ -1,27 +1,28 @@
 //! Redeemers by transaction and by script.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::Response;
-use itertools::{Either, Itertools};
+use itertools::Itertools;
 use serde_json::{Value, json};
 use surge_crypto::{Hash28, Hash32};
 use surge_ledger::{RedeemerTag, VerifiedTransaction};
-use surge_protocol::TransactionLocation;
 
 use super::Paging;
 use crate::access::Client;
 use crate::chain::Chain;
 use crate::error::{ApiError, ApiResult};
-use crate::history::Term;
+use crate::history::{ALL_POSITIONS, History, Position, Term, get_location};
 use crate::paths::TransactionPath;
 use crate::routes::SharedState;
 use crate::state::QueryClass;
 
-/// A search passes every payment to a script, and reads every run of it, up to its page.
+/// A search passes every payment to a script, and reads every run of it, up to its page,
+/// unless an earlier search has counted them.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the redeemers of `transaction`, or only those of `script_hash`.
@@ -67,6 +68,37 @@ pub async fn list_transaction_redeemers(
     state.query_json(QueryClass::Bulk, describe).await
 }
 
+/// Iterates over the transactions at `positions` that concern the script `hash`. Each has `false` if
+/// it is known not to run the script. Such a transaction need not be read, and so may be pruned.
+fn iter_script_runs<'a>(
+    history: &'a History,
+    hash: Hash28,
+    positions: RangeInclusive<Position>,
+    paging: Paging,
+) -> impl Iterator<Item = ApiResult<(Position, bool)>> + use<'a> {
+    let iter_positions = |term| {
+        let matches = history.scan_matches(&term, positions.clone());
+        paging
+            .orient_items(matches)
+            .map_ok(|(position, _)| position)
+    };
+    // A subsequence of the others.
+    let mut unexecuted = iter_positions(Term::UnexecutedScript(hash)).peekable();
+    (Term::list_for_script(hash).map(iter_positions).into_iter())
+        .kmerge_by(
+            move |left: &ApiResult<_>, right: &ApiResult<_>| match (left, right) {
+                (Ok(left), Ok(right)) => left != right && (left > right) == paging.is_reversed(),
+                _ => right.is_ok(),
+            },
+        )
+        .dedup_by(|left, right| matches!((left, right), (Ok(left), Ok(right)) if left == right))
+        .map(move |position| {
+            let position = position?;
+            let is_next = |next: &ApiResult<_>| !matches!(next, Ok(next) if *next != position);
+            Ok((position, unexecuted.next_if(is_next).transpose()?.is_none()))
+        })
+}
+
 /// Lists the redeemers with which a script has spent, minted or acted on its account.
 #[utoipa::path(get, path = "/api/v0/scripts/{hash}/redeemers", tag = "blockfrost", params(("hash" = String, Path), Paging), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_script_redeemers(
@@ -77,46 +109,20 @@ pub async fn list_script_redeemers(
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
         let history = chain.request_history(&client)?;
-        let (start, is_reversed) = (Instant::now(), paging.is_reversed());
-        let iter_positions = |term| {
-            let positions = (history.iter_matches(&term)?)
-                .map_ok(|found| (found.location.height, found.location.index));
-            ApiResult::Ok(match is_reversed {
-                false => Either::Left(positions),
-                true => Either::Right(positions.rev()),
+        let (start, key) = (Instant::now(), ("redeemers", hash));
+        history.select_page(key, ALL_POSITIONS, paging, |positions| {
+            iter_script_runs(&history, hash, positions, paging).map(|run| {
+                if start.elapsed() > SEARCH_TIMEOUT {
+                    let message = format!("the search did not reach this page in {SEARCH_TIMEOUT:?}; repeat the request to continue it");
+                    return Err(ApiError::new(StatusCode::GATEWAY_TIMEOUT, message));
+                }
+                let (position, may_run) = run?;
+                let transaction = may_run.then(|| chain.get_transaction_at(get_location(position)));
+                let redeemers = (transaction.transpose()?.filter(|found| found.is_valid()))
+                    .map(|found| describe_redeemers(chain, &found, Some(hash)));
+                Ok((position, redeemers.transpose()?.unwrap_or_default()))
             })
-        };
-        let lists: Vec<_> = Term::list_for_script(hash)
-            .into_iter()
-            .map(iter_positions)
-            .try_collect()?;
-        // A subsequence of `positions`, whose transactions need not be read, and so may be pruned.
-        let mut unexecuted = iter_positions(Term::UnexecutedScript(hash))?.peekable();
-        let positions = (lists.into_iter())
-            .kmerge_by(|left, right| match (left, right) {
-                (Ok(left), Ok(right)) => left != right && (left > right) == is_reversed,
-                _ => right.is_ok(),
-            })
-            .dedup_by(
-                |left, right| matches!((left, right), (Ok(left), Ok(right)) if left == right),
-            );
-        let redeemers = positions.map(|position| {
-            if start.elapsed() > SEARCH_TIMEOUT {
-                let message = format!("the search did not reach this page in {SEARCH_TIMEOUT:?}; use the other `order`, or /v1/feed");
-                return Err(ApiError::new(StatusCode::GATEWAY_TIMEOUT, message));
-            }
-            let (height, index) = position?;
-            let is_next = |next: &ApiResult<_>| !matches!(next, Ok(next) if *next != (height, index));
-            if unexecuted.next_if(is_next).transpose()?.is_some() {
-                return Ok(Vec::new());
-            }
-            let transaction = chain.get_transaction_at(TransactionLocation { height, index })?;
-            match transaction.is_valid() {
-                true => describe_redeemers(chain, &transaction, Some(hash)),
-                false => Ok(Vec::new()),
-            }
-        });
-        redeemers.process_results(|lists| paging.select_ordered_page(lists.flatten()))
+        })
     };
     state.query_json(QueryClass::History, describe).await
 }

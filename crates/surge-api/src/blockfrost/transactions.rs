@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
+use axum::http::StatusCode;
 use axum::response::Response;
 use axum::{Extension, Json};
 use bytes::Bytes;
@@ -45,6 +46,25 @@ pub async fn submit_transaction(
         .submit_transaction(client.id, &bytes)
         .await
         .map(Json)
+}
+
+/// Does what `/api/v0/tx/submit` does, and answers 202 instead of 200, as cardano-submit-api does.
+#[utoipa::path(
+    post,
+    path = "/api/submit/tx",
+    tag = "submit-api",
+    request_body(content_type = "application/cbor"),
+    responses((status = 202, body = String, content_type = "application/json"))
+)]
+pub async fn submit_like_submit_api(
+    submitter: State<Submitter>,
+    client: Extension<Client>,
+    bytes: Bytes,
+) -> ApiResult<(StatusCode, Json<TransactionId>)> {
+    Ok((
+        StatusCode::ACCEPTED,
+        submit_transaction(submitter, client, bytes).await?,
+    ))
 }
 
 fn iter_withdrawals(
@@ -223,8 +243,6 @@ pub async fn list_transaction_outputs(
             .into_iter()
             .filter_map(|(reference, _)| Some((reference.index, query.find_spender(&reference)?)))
             .collect();
-        drop(query);
-        drop(pending);
         describe_transfers(&chain, id, transaction, spenders)
     };
     state.query_json(QueryClass::Bulk, describe).await

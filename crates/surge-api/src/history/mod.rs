@@ -1,7 +1,10 @@
 //! Finds the transactions of the chain by address, credential, asset, script or datum.
 
 mod indexer;
+mod pages;
+mod past_parameters;
 mod reconciliation;
+mod supplies;
 mod terms;
 
 use std::ops::RangeInclusive;
@@ -11,8 +14,11 @@ use std::time::Duration;
 use axum::http::StatusCode;
 pub use indexer::{Indexer, enable_history, maintain_history, require_current_index};
 use itertools::Itertools;
+pub use pages::{ALL_POSITIONS, Position, SpanCache, get_location, get_position};
+pub use supplies::SupplyCache;
 use surge_consensus::Height;
 use surge_crypto::Hash28;
+use surge_ledger::Credential;
 use surge_protocol::TransactionLocation;
 use surge_storage::{HistoryIndex, IndexedBlock, IndexedRange, Posting, Totals};
 pub use terms::{Term, compute_totals, hash_transaction_terms};
@@ -20,6 +26,7 @@ pub use terms::{Term, compute_totals, hash_transaction_terms};
 use super::access::Client;
 use super::chain::Chain;
 use super::error::{ApiError, ApiResult};
+use super::paging::Paging;
 use super::types::BlockPoint;
 
 /// Time for which a query waits for the index to reach the confirmed block.
@@ -98,13 +105,74 @@ impl History<'_> {
         term: &Term,
         heights: RangeInclusive<Height>,
     ) -> ApiResult<impl DoubleEndedIterator<Item = ApiResult<Match>> + use<'_>> {
+        self.require_heights(&heights)?;
+        Ok(self.iter_indexed(term.compute_hash(), heights))
+    }
+
+    /// Fails unless the index has every match at `heights`.
+    fn require_heights(&self, heights: &RangeInclusive<Height>) -> ApiResult<()> {
         if *heights.end() > self.chain.view.confirmed.height {
             self.chain.require_evidence()?;
         }
-        if !self.range.has_earlier_blocks(&heights) {
-            self.require_height(*heights.start())?;
+        match self.range.has_earlier_blocks(heights) {
+            true => Ok(()),
+            false => self.require_height(*heights.start()),
         }
-        Ok(self.iter_indexed(term.compute_hash(), heights))
+    }
+
+    /// Iterates over the indexed matches of `term` at `positions`, for [`Self::select_page`].
+    pub fn scan_matches(
+        &self,
+        term: &Term,
+        positions: RangeInclusive<Position>,
+    ) -> impl DoubleEndedIterator<Item = ApiResult<(Position, Match)>> + use<'_> {
+        let [first, last] = [positions.start(), positions.end()].map(|end| get_location(*end));
+        (self.iter_indexed(term.compute_hash(), first.height..=last.height))
+            .map_ok(|found| {
+                (
+                    get_position(found.location.height, found.location.index),
+                    found,
+                )
+            })
+            .filter_ok(move |(position, _)| positions.contains(position))
+    }
+
+    /// Returns the height above which the index has the terms of certificates and endorsements.
+    fn get_stake_base_height(&self) -> Height {
+        self.range.stake_base_height.unwrap_or(self.range.height)
+    }
+
+    /// Like [`Self::scan_matches`], for at least the transactions with a certificate of `credential`.
+    pub fn scan_certificates(
+        &self,
+        credential: Credential,
+        positions: RangeInclusive<Position>,
+    ) -> impl DoubleEndedIterator<Item = ApiResult<(Position, Match)>> + use<'_> {
+        let (first, last) = positions.into_inner();
+        let boundary = get_position(self.get_stake_base_height(), u32::MAX);
+        let earlier = self.scan_matches(&Term::Stake(credential), first..=last.min(boundary));
+        earlier.chain(self.scan_matches(
+            &Term::Certificate(credential),
+            first.max(boundary + 1)..=last,
+        ))
+    }
+
+    /// Returns one page of the matches of `term` at `positions`. A transaction must have at most one.
+    pub fn select_matches<const MAX_SIZE: usize>(
+        &self,
+        term: &Term,
+        positions: RangeInclusive<Position>,
+        paging: Paging<MAX_SIZE>,
+    ) -> ApiResult<Vec<Match>> {
+        self.select_page(
+            ("matches", term.compute_hash()),
+            positions,
+            paging,
+            |positions| {
+                (paging.orient_items(self.scan_matches(term, positions)))
+                    .map_ok(|(position, found)| (position, [found]))
+            },
+        )
     }
 
     /// Iterates in chain order over all transactions that match `term`.
@@ -228,6 +296,21 @@ impl History<'_> {
                 ),
             },
         )
+    }
+
+    /// Returns the sums over the block at `height`, if the index has it.
+    pub fn find_block_totals(&self, height: Height) -> Option<Totals> {
+        if height > self.chain.view.confirmed.height {
+            let (_, block) = self.unconfirmed.iter().find(|block| block.0 == height)?;
+            return Some(block.totals);
+        }
+        let get_totals = |height| self.index.get_totals(height).ok();
+        let previous = get_totals(
+            height
+                .checked_sub(1)
+                .filter(|_| height > self.range.base_height)?,
+        )?;
+        Some(get_totals(height)?.combine(previous, u128::strict_sub))
     }
 
     /// Returns the sums over the blocks from `min_height`, which is at least 1, to the tip.

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use surge_crypto::{Hash28, Hash32, codec};
 use surge_ledger::{
-    Address, AssetId, Credential, Datum, Output, OutputKey, OutputReference, StakeAction, Value,
-    VerifiedTransaction,
+    Address, AssetId, Credential, Datum, Output, OutputKey, OutputReference, PoolUpdate,
+    StakeAction, Value, VerifiedTransaction,
 };
 use surge_storage::{IndexedBlock, Posting, PostingAmount, Totals};
 
@@ -39,6 +39,11 @@ pub enum Term {
     /// It matches a term of [`Term::list_for_script`], but is no successful run of that Plutus script.
     /// Absent for the blocks that a release without this term indexed.
     UnexecutedScript(Hash28),
+    /// It registers, deregisters or delegates the account. See [`IndexedBlock::has_stake_terms`].
+    Certificate(Credential),
+    /// It endorses a proposal. Each changed parameter has a posting, with its name as the asset name
+    /// and the proposal's epoch as the quantity. See [`IndexedBlock::has_stake_terms`].
+    Endorsement,
 }
 
 impl From<OutputKey> for Term {
@@ -70,6 +75,8 @@ impl Term {
             Self::Script(hash) => (9, hash.0.to_vec()),
             Self::Datum(hash) => (10, hash.0.to_vec()),
             Self::UnexecutedScript(hash) => (12, hash.0.to_vec()),
+            Self::Certificate(credential) => (13, codec::encode(credential)),
+            Self::Endorsement => (14, Vec::new()),
         };
         bytes.push(tag);
         Hash28::digest(&bytes)
@@ -155,6 +162,7 @@ pub fn index_block(
             created.insert(reference, output.address());
         }
         terms.add_contents(transaction);
+        terms.add_stake_terms(transaction);
         terms.add_unexecuted_scripts(transaction, &owners);
         postings.extend(terms.0.into_iter().map(|(term, amount)| Posting {
             term: term.compute_hash(),
@@ -172,6 +180,7 @@ pub fn index_block(
         postings,
         owners: created.chain(spent).collect(),
         totals: compute_totals(transactions),
+        has_stake_terms: true,
     })
 }
 
@@ -244,6 +253,31 @@ impl TransactionTerms {
                 .into_iter()
                 .map(Term::UnexecutedScript),
         );
+    }
+
+    fn add_stake_terms(&mut self, transaction: &VerifiedTransaction) {
+        for action in transaction.stake_actions() {
+            match action {
+                StakeAction::Register { credential, .. }
+                | StakeAction::Deregister { credential, .. }
+                | StakeAction::Delegate { credential, .. } => {
+                    self.extend([Term::Certificate(*credential)])
+                }
+                StakeAction::UpdatePool {
+                    update: PoolUpdate::Endorsement(proposal),
+                    ..
+                } => {
+                    for name in proposal.changes.keys() {
+                        self.add_amount(
+                            Term::Endorsement,
+                            proposal.epoch.cast_signed(),
+                            name.clone().into(),
+                        );
+                    }
+                }
+                _ => {}
+            }
+        }
     }
 
     fn add_amount(&mut self, term: Term, quantity: i64, asset_name: Vec<u8>) {

@@ -36,7 +36,7 @@ pub fn describe_refusal(state: &ApiState, error: ApiError, bytes: &Bytes) -> Rpc
             RpcError::from_refusal(OTHER_REFUSAL_CODE, error, data)
         }
         (None, StatusCode::TOO_EARLY) => {
-            let data = json!({"error": error.message, "fees": crate::v1::read_fees(state).ok()});
+            let data = json!({"error": error.message, "fees": state.get_fees().ok()});
             RpcError::from_refusal(OTHER_REFUSAL_CODE, error, data)
         }
         // It says nothing about the transaction.

@@ -200,7 +200,7 @@ impl Serialize for UnspentOutput {
 
 /// Charges what `key_count` keys add to the request that the client has paid for.
 fn charge_lookups(client: &Client, name: &str, key_count: usize) -> ApiResult<()> {
-    client.charge_requests(count_lookup_requests(name, key_count)?.saturating_sub(1))
+    client.charge_remainder(count_lookup_requests(name, key_count)?)
 }
 
 fn list_outputs(

@@ -10,6 +10,7 @@ use parking_lot::RwLock;
 
 use super::Submitter;
 use crate::access::{AccessControl, Client, run_authorized};
+use crate::error::is_sent_by_lucid;
 use crate::limits::read_body;
 use crate::quota::ClientQuotas;
 
@@ -22,11 +23,12 @@ pub struct SubmissionFastPath {
 impl SubmissionFastPath {
     pub const ROUTE: &str = "/api/v0/tx/submit";
 
-    /// Returns whether `request` submits one transaction, and has no query or origin to check.
+    /// Returns whether `request` submits one transaction, and needs none of the router's layers.
     pub fn accepts_request(request: &Request) -> bool {
         request.method() == Method::POST
             && request.uri() == Self::ROUTE
             && !request.headers().contains_key(header::ORIGIN)
+            && !is_sent_by_lucid(request.headers())
     }
 
     pub async fn handle_request(&self, request: Request) -> Response {

@@ -19,7 +19,7 @@ use crate::owner::{parse_account, parse_owner};
 use crate::paths::AddressPath;
 use crate::routes::SharedState;
 use crate::scripts::get_inline_datum;
-use crate::state::{ApiState, QueryClass};
+use crate::state::QueryClass;
 use crate::types::{Account, CommitteeReport, CommitteeSeat, Fees, HexBytes, Pool, UnspentOutput};
 
 const MAX_PAGE_SIZE: usize = 1_000;
@@ -128,31 +128,10 @@ pub async fn get_parameters(
     ))
 }
 
-/// Size of a transaction with one input, one output and one signature.
-const MIN_PAYMENT_BYTES: u64 = 190;
-
 /// Returns the minimum fee and the fee that currently lands in time.
 #[utoipa::path(get, path = "/v1/fees", responses((status = 200, body = Fees)))]
 pub async fn get_fees(State(state): SharedState) -> ApiResult<Json<Fees>> {
-    read_fees(&state).map(Json)
-}
-
-pub fn read_fees(state: &ApiState) -> ApiResult<Fees> {
-    let parameters = &state.get_epoch_context()?.parameters.ledger;
-    let marginal_fee = state.metrics.get_protocol_metric("mempool_fee_per_byte");
-    // Clients pay this price without the constant fee, so it must cover that at any size.
-    let priority_fee = marginal_fee
-        .filter(|fee| *fee > parameters.fee_per_byte)
-        .map(|fee| fee.saturating_add(parameters.fee_constant.div_ceil(MIN_PAYMENT_BYTES)));
-    let get_surplus = |name| state.metrics.get_protocol_metric(name).unwrap_or(0);
-    Ok(Fees {
-        min_fee_constant: parameters.fee_constant,
-        min_fee_per_byte: parameters.fee_per_byte,
-        recommended_fee_per_byte: priority_fee.unwrap_or(parameters.fee_per_byte),
-        recommended_surplus_per_byte: get_surplus("mempool_surplus_per_byte"),
-        recommended_ranking_surplus_per_byte: get_surplus("mempool_ranking_surplus_per_byte"),
-        steps_per_byte: surge_protocol::mempool::STEPS_PER_BYTE,
-    })
+    state.get_fees().map(Json)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -293,7 +272,7 @@ mod tests {
         let Json(fees) = get_fees(State(state)).await.unwrap();
         assert_eq!(
             fees.recommended_fee_per_byte,
-            1_000 + fees.min_fee_constant.div_ceil(MIN_PAYMENT_BYTES)
+            1_000 + fees.min_fee_constant.div_ceil(190)
         );
         assert_eq!(fees.recommended_surplus_per_byte, 2_000);
         assert_eq!(fees.recommended_ranking_surplus_per_byte, 3_000);

@@ -11,7 +11,6 @@ mod stake;
 mod timing;
 mod transactions;
 
-pub use ledger::read_fees;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::routes::RouterState;

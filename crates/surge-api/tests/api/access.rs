@@ -261,20 +261,30 @@ fn get_retry_after(response: &reqwest::Response) -> std::time::Duration {
 
 #[tokio::test]
 async fn a_refused_batch_succeeds_at_its_first_retry() {
-    let config = "anonymous_rate_limit = { requests_per_s = 2, burst = 4 }";
-    let fixture = Fixture::start_with_config(toml::from_str(config).unwrap()).await;
-    let batch = json!({"transactions": vec!["80"; 4]});
-    let send_batch = async || {
-        let request = fixture.begin_request(Method::POST, "/v1/transactions");
-        request.json(&batch).send().await.unwrap()
+    let id = "00".repeat(32);
+    let references = vec![json!({"transaction": {"id": id}, "index": 0}); 400];
+    let lookup = json!({"jsonrpc": "2.0", "method": "queryLedgerState/utxo", "params": {"outputReferences": references}});
+    let check_retry = async |(path, batch): (&str, Value)| {
+        let config = "anonymous_rate_limit = { requests_per_s = 2, burst = 4 }";
+        let fixture = Fixture::start_with_config(toml::from_str(config).unwrap()).await;
+        let send_batch = async || {
+            let request = fixture.begin_request(Method::POST, path);
+            request.json(&batch).send().await.unwrap()
+        };
+        let mut response = send_batch().await;
+        while response.status() == 200 {
+            response = send_batch().await;
+        }
+        assert_eq!(response.status(), 429, "{path}");
+        tokio::time::sleep(get_retry_after(&response)).await;
+        assert_eq!(send_batch().await.status(), 200, "{path}");
     };
-    let mut response = send_batch().await;
-    while response.status() == 200 {
-        response = send_batch().await;
-    }
-    assert_eq!(response.status(), 429);
-    tokio::time::sleep(get_retry_after(&response)).await;
-    assert_eq!(send_batch().await.status(), 200);
+    let batches = [
+        ("/v1/transactions", json!({"transactions": vec!["80"; 4]})),
+        ("/v1/transactions/status", json!({"ids": vec![id; 400]})),
+        ("/", lookup),
+    ];
+    futures_util::future::join_all(batches.map(check_retry)).await;
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! The HTTP API on a loopback socket and a real store. The tests play the state machine.
 
 mod access;
+mod accounts;
 mod blockfrost;
 mod events;
 mod evidence;
@@ -10,6 +11,7 @@ mod history;
 mod known_issues;
 mod kupo;
 mod large_responses;
+mod long_lists;
 mod metrics;
 mod ogmios;
 mod origin;
@@ -50,6 +52,7 @@ struct Fixture {
     network: TestNetwork,
     database: Arc<Database>,
     state: Arc<ApiState>,
+    metrics: Arc<surge_runtime::metrics::Metrics>,
     submissions: mpsc::Receiver<Submission>,
     view: ChainView,
     config: watch::Sender<ApiConfig>,
@@ -81,13 +84,14 @@ impl Fixture {
             Database::open(directory.path(), &network.config, &network.genesis).unwrap();
         let database = Arc::new(database);
         let (sender, submissions) = mpsc::channel(16);
+        let metrics = Arc::default();
         let state = ApiState::new(
             network.config.clone(),
             &network.genesis,
             database.clone(),
             recovered.confirmed.clone(),
             sender,
-            Arc::default(),
+            Arc::clone(&metrics),
         );
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
@@ -110,6 +114,7 @@ impl Fixture {
             network,
             database,
             state,
+            metrics,
             submissions,
             view,
             config,

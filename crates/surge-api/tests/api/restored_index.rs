@@ -178,6 +178,7 @@ impl Fixture {
                 postings,
                 owners: Vec::new(),
                 totals: totals.combine(previous, u128::strict_sub),
+                has_stake_terms: false,
             };
             legacy.append_block(&block).unwrap();
         }

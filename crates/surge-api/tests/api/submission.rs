@@ -141,3 +141,58 @@ async fn fee_floor_refuses_an_unknown_transaction_before_its_signature_is_verifi
     fixture.admit_transaction(&pending).await;
     fixture.admit_transaction(&bid).await;
 }
+
+#[tokio::test]
+async fn the_submit_api_answers_202() {
+    let mut fixture = Fixture::start().await;
+    let payment = fixture.network.create_payment(0);
+    let request = fixture.begin_request(Method::POST, "/api/submit/tx");
+    let response = tokio::spawn(request.body(payment.bytes().clone()).send());
+    let submission = fixture.submissions.recv().await.unwrap();
+    submission.reply.send(Ok(())).unwrap();
+    let response = response.await.unwrap().unwrap();
+    assert_eq!(response.status(), 202);
+    assert_eq!(response.json::<Value>().await.unwrap(), json!(payment.id()));
+}
+
+#[tokio::test]
+async fn an_sdk_learns_the_price_in_an_overload() {
+    let mut fixture = Fixture::start().await;
+    fixture.metrics.set_protocol_metrics(vec![
+        surge_protocol::Metric::new("mempool_fee_per_byte", "", 1_044),
+        surge_protocol::Metric::new("mempool_surplus_per_byte", "", 1_000),
+    ]);
+    let payment = fixture.network.create_payment(0);
+    let ledger = &fixture.network.genesis.parameters.ledger;
+    let expected = format!(
+        "the recommended fee is about {}",
+        ledger.compute_min_fee(500, 0) + 500_000
+    );
+    for (header, body_status) in [("other", 425), ("lucid", 400)] {
+        let request = fixture
+            .begin_submission(payment.bytes())
+            .header(header, "1");
+        let response = tokio::spawn(request.send());
+        let retry_after = std::time::Duration::from_secs(3);
+        refuse_next_submission(&mut fixture, SubmitError::Overloaded { retry_after }).await;
+        let response = response.await.unwrap().unwrap();
+        assert_eq!(response.status(), 425);
+        let body: Value = response.json().await.unwrap();
+        assert_eq!(body["status_code"], body_status);
+        assert!(
+            body["message"].as_str().unwrap().contains(&expected),
+            "{body}"
+        );
+    }
+    for (prefix, expected) in [
+        ("", 44),
+        ("/fee-limit/5", 44),
+        ("/fee-limit/500", 500),
+        ("/fee-limit/5000/pending", 1_044),
+    ] {
+        let parameters = fixture
+            .get_json(&format!("{prefix}/api/v0/epochs/latest/parameters"))
+            .await;
+        assert_eq!(parameters["min_fee_a"], expected, "{prefix}");
+    }
+}

@@ -88,7 +88,7 @@ pub use self::{
     message::MempoolMessage,
     pending::{
         Conflict, FeedEvent, FeedTransaction, PendingChange, PendingDetail, PendingFeed,
-        PendingQuery, PendingStage, PendingView, Retraction,
+        PendingOutputIndex, PendingQuery, PendingStage, PendingView, Retraction,
     },
     selection::MempoolSnapshot,
     status::{TransactionState, get_transaction_state},

@@ -1,6 +1,7 @@
 //! Queries see the pending transactions that admission sees.
 
 use surge_ledger::TransactionBuilder;
+use surge_protocol::mempool::PendingOutputIndex;
 
 use crate::node::*;
 
@@ -95,4 +96,36 @@ fn an_admission_is_described_as_suspended_while_its_expiry_is_written() {
     let detail = query.describe_admission(payment.id()).unwrap();
     assert!(detail.is_suspended);
     assert_eq!(detail.conflict.unwrap().spender, rival.id());
+}
+
+#[test]
+fn the_lazy_list_and_the_output_index_agree_with_a_scan() {
+    let network = create_network();
+    let (mut node, mut index) = (TestNode::new(&network), PendingOutputIndex::default());
+    let credential = network.wallet_address.payment_credential();
+    let payments = Vec::from_iter((0..400).map(|index| network.create_payment(index)));
+    let mut views = Vec::new();
+    for chunk in payments.chunks(40) {
+        node.submit_transaction(&chunk[0]).unwrap();
+        // The bundles overlap with each other and with the admission.
+        for start in 0..20 {
+            node.receive_transactions(&chunk[2 * start..(2 * start + 3).min(40)]);
+        }
+        node.add_body(&Vec::from_iter(chunk.iter().skip(2).take(30)));
+        node.advance_step();
+        views.push(node.pending.clone());
+    }
+    for view in views.iter().chain(views.iter().rev().step_by(3)) {
+        index.follow_view(view);
+        let begin_query = || view.begin_query(&network.config, node.get_slot());
+        let mut expected = collect_ids(begin_query().list_transactions(|_| true));
+        assert!(!expected.is_empty());
+        let candidates = index.iter_candidates(credential);
+        assert_eq!(
+            collect_ids(begin_query().select_listed(candidates)),
+            expected
+        );
+        expected.reverse();
+        assert_eq!(collect_ids(begin_query().iter_listed().rev()), expected);
+    }
 }

@@ -50,8 +50,23 @@ pub(in crate::mempool) struct Bundled<'a> {
     pub arrival_time: Option<Timestamp>,
 }
 
+impl PartialEq for Group {
+    fn eq(&self, other: &Self) -> bool {
+        let get_identity = |group: &Self| {
+            let first = group.get_transactions().first().map(Arc::as_ptr);
+            let hash = match &group.source {
+                Source::Bundle(bundle, _) => Some(bundle.bundle.hash()),
+                Source::RolledBack(_) => None,
+            };
+            let masks = [group.uncommitted, group.unselected, group.unchecked];
+            (first, hash, masks)
+        };
+        get_identity(self) == get_identity(other)
+    }
+}
+
 impl Group {
-    fn get_transactions(&self) -> &[Arc<VerifiedTransaction>] {
+    pub fn get_transactions(&self) -> &[Arc<VerifiedTransaction>] {
         match &self.source {
             Source::Bundle(bundle, _) => &bundle.transactions,
             Source::RolledBack(transaction) => slice::from_ref(transaction),
@@ -80,7 +95,7 @@ impl Group {
 }
 
 /// A group's sequence number, and a transaction's index in that group.
-type Location = (u64, usize);
+pub(super) type Location = (u64, usize);
 
 /// Locations by the hash of a key. Nearly every key has one, but a faulty pool can give it very many.
 #[derive(Clone, Debug, Default)]
@@ -249,6 +264,31 @@ impl BundleIndex {
     pub fn iter_spenders(&self, input: OutputReference) -> impl Iterator<Item = Bundled<'_>> {
         (self.by_input.iter_matches(&self.groups, input))
             .filter(move |copy| copy.transaction.inputs().contains(&input))
+    }
+
+    /// Returns the first copy of transaction `id` that no EB of the live branch has.
+    pub fn find_unselected(&self, id: TransactionId) -> Option<Location> {
+        let hash = self.by_id.hasher.hash_one(id);
+        let mut locations = self.by_id.get_entries(&self.groups).iter_locations(hash);
+        locations.find(|(sequence, index)| {
+            let copy = self.groups[sequence].get_bundled(*index);
+            copy.transaction.id() == id && !copy.is_selected
+        })
+    }
+
+    /// Iterates in order of arrival over the results of [`Self::find_unselected`].
+    pub fn iter_unselected_ids(&self) -> impl DoubleEndedIterator<Item = TransactionId> {
+        self.groups.iter().flat_map(|(sequence, group)| {
+            let copies = iter_masked(
+                group.get_transactions(),
+                group.uncommitted & group.unselected,
+            );
+            let ids = copies.filter_map(|(index, transaction)| {
+                let id = transaction.id();
+                (self.find_unselected(id) == Some((*sequence, index))).then_some(id)
+            });
+            Vec::from_iter(ids)
+        })
     }
 
     /// Iterates over all copies in order of arrival.

@@ -5,6 +5,7 @@ mod detail;
 mod feed;
 mod index;
 mod order;
+mod output_index;
 mod query;
 mod resolver;
 
@@ -18,6 +19,7 @@ use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 pub use self::{
     detail::{Conflict, PendingDetail, PendingStage},
     feed::{FeedEvent, FeedTransaction, PendingFeed, Retraction},
+    output_index::PendingOutputIndex,
     query::PendingQuery,
 };
 pub(super) use self::{
@@ -206,6 +208,12 @@ impl PendingView {
             .map(|tracked| (&tracked.transaction, None))
             .into_iter())
         .chain(bundled)
+    }
+}
+
+impl PartialEq for Tracked {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.transaction, &other.transaction) && self.visibility == other.visibility
     }
 }
 

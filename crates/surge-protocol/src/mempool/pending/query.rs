@@ -1,6 +1,6 @@
 //! Answers one client request from a [`PendingView`].
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
 use surge_consensus::ChainConfig;
@@ -134,23 +134,42 @@ impl<'a> PendingQuery<'a> {
         })
     }
 
-    /// Returns the listed transactions that match: the tracked ones in order of admission, and then
-    /// the others in order of arrival.
+    /// Iterates over the listed transactions: the tracked ones in order of admission, and then the
+    /// others in order of arrival. It validates only those that the iteration reaches.
+    pub fn iter_listed(&mut self) -> impl DoubleEndedIterator<Item = &'a Arc<VerifiedTransaction>> {
+        let view = self.view;
+        let untracked =
+            (view.bundles.iter_unselected_ids()).filter(|id| view.get_tracked(id).is_none());
+        (view
+            .tracked
+            .values()
+            .map(|tracked| tracked.transaction.id()))
+        .chain(untracked)
+        .filter_map(|id| self.find_listed(id))
+    }
+
+    /// Returns the listed transactions that match, in the order of [`Self::iter_listed`].
     pub fn list_transactions(
         &mut self,
         is_match: impl Fn(&VerifiedTransaction) -> bool,
     ) -> Vec<&'a Arc<VerifiedTransaction>> {
+        let matches = (self.view.iter_transactions()).filter(|transaction| is_match(transaction));
+        self.select_listed(matches.map(|transaction| transaction.id()))
+    }
+
+    /// Returns those of `ids` that are listed, each once and in the order of [`Self::iter_listed`].
+    pub fn select_listed(
+        &mut self,
+        ids: impl IntoIterator<Item = TransactionId>,
+    ) -> Vec<&'a Arc<VerifiedTransaction>> {
         let view = self.view;
-        let unselected = view.bundles.iter_all().filter(|copy| !copy.is_selected);
-        let ids: indexmap::IndexSet<_> =
-            (view.tracked.values().map(|tracked| &tracked.transaction))
-                .chain(unselected.map(|copy| copy.transaction))
-                .filter(|transaction| is_match(transaction))
-                .map(|transaction| transaction.id())
-                .collect();
-        ids.into_iter()
-            .filter_map(|id| self.find_listed(id))
-            .collect()
+        let get_rank = |id| match view.sequences.get(&id) {
+            Some(sequence) => Some((false, (*sequence, 0))),
+            None => Some((true, view.bundles.find_unselected(id)?)),
+        };
+        let ranked =
+            BTreeMap::from_iter(ids.into_iter().filter_map(|id| Some((get_rank(id)?, id))));
+        (ranked.into_values().filter_map(|id| self.find_listed(id))).collect()
     }
 
     /// Returns whether a transaction outside the live branch is pending, listed or not.
