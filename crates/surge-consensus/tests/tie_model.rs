@@ -19,7 +19,7 @@ const NOMINEE_WEIGHT: u8 = 1;
 const GROWTH: &str = "a leader's chain is heavier than that of each leader a gap earlier";
 const STABILITY: &str = "no tie replaces a tip whose gap has passed";
 const SILENCED_LEADER: &str = "a leader cannot extend the adversary's tip";
-const NOMINEE_REVERSAL: &str = "the nominee moves a node to a shorter chain";
+const NOMINEE_REVERSAL: &str = "the nominee moves a node to a chain that is not longer";
 
 /// The index in [`State::blocks`]. The genesis is 0.
 type BlockIndex = u8;
@@ -168,7 +168,9 @@ impl TieModel {
         state.has_late_switch |= state.compute_weight(node, new_tip)
             <= state.compute_weight(node, tip)
             && slot >= Slot::from(tip_block.slot + self.gap_slots);
-        state.has_nominee_reversal |= state.get_block(new_tip).height < tip_block.height;
+        state.has_nominee_reversal |= state.get_block(new_tip).height <= tip_block.height
+            && state.contains_nominee(node, new_tip)
+            && !state.contains_nominee(node, tip);
         state.nodes[node].tip = new_tip;
         (state.blocks[usize::from(new_tip)].deadline).get_or_insert(state.time + self.delay_slots);
         self.update_tip(state, node);
