@@ -63,6 +63,9 @@ because it confirms the ancestors on the statement's word too.
 `audit/restart.py --old-binary` ran once on eight pools with `7a509e5`: a reset under that release, a rolling upgrade, a restart from a backup in which two nodes discarded their stores, and a restart at the tip after four pools lost their records.
 After each, every node had the expected status and history for every payment. The last replay from the genesis covered 61 blocks, 12 EB certificates and 900 transactions.
 
+Each command executes the store's unconfirmed blocks. On two pools that were stopped after 115 s at 2,000 tx/s, with about 130,000 unconfirmed transactions, each took 3.4 to 4.4 s and under 200 MiB (one run, optimized debug build, data in memory).
+The chain continued with its 3,186 pending transactions at one node, and a replay of 225,911 transactions found no violation.
+
 ## Still open
 
 An old signing record that an operator restores from a backup looks valid. With an old disk and stale peers, the pool then votes from an older source.
