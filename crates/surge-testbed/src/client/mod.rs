@@ -15,6 +15,8 @@
 //! - `outcome`: what counts as landed, refused or expired, and with what latency.
 
 mod backoff;
+#[cfg(test)]
+mod benchmark;
 mod chain;
 mod exchange;
 mod health;

@@ -39,7 +39,7 @@ pub struct SubmitRequest {
     pub transactions: Vec<Bytes>,
     /// A driver that sends the request later than it polled it corrects this time.
     pub sent_ms: RunTime,
-    keys: Vec<SubmissionKey>,
+    pub(super) keys: Vec<SubmissionKey>,
     size_bytes: usize,
     is_retry: bool,
     is_probe: bool,
