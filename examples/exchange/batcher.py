@@ -20,6 +20,8 @@ from pool import Pool, PoolNotFoundError
 
 # Bounds the wait for an event after a submission or a refusal.
 RETRY_DELAY_S = 1
+# After a refused retry, new orders go first for this long, so invalid ones take little of the time.
+RETRY_BACKOFF_S = 10
 OVERLOAD_STATUS_CODE = 425
 # The transaction is invalid, or the network is overloaded. Another gateway would answer the same.
 REFUSAL_STATUS_CODES = (400, OVERLOAD_STATUS_CODE)
@@ -38,6 +40,8 @@ class Batcher:
         self.max_order_count = max_order_count
         self.gateway: FeedGateway | None = None
         self.refusal_counts: Counter[cardano.TransactionInput] = Counter()
+        # From this time on refused orders precede new ones, so a busy market cannot starve them.
+        self.retry_time = 0.0
 
     def settle_next_batch(self, timeout_s: float) -> str | None:
         """Waits up to `timeout_s` for open orders, and returns the id of their settlement.
@@ -52,7 +56,11 @@ class Batcher:
                 if (remaining_s := deadline - time.monotonic()) <= 0:
                     return None
                 gateway.apply_events(remaining_s)
-            return self._submit_settlement(gateway, orders)
+            is_retry = orders[0].output.input in self.refusal_counts
+            transaction_id = self._submit_settlement(gateway, orders)
+            if is_retry and not transaction_id:
+                self.retry_time = time.monotonic() + RETRY_BACKOFF_S
+            return transaction_id
         except (requests.RequestException, ApiError) as error:
             logger.warning("gateway %s failed: %s", self.gateway_urls[0], error)
             if self.gateway:
@@ -70,14 +78,16 @@ class Batcher:
         return self.gateway
 
     def _select_orders(self) -> list[Order]:
-        """Orders of a refused settlement come last and alone, so that none can block the others."""
+        """Orders of a refused settlement go alone, so that none can block the others."""
         orders = list(filter(self.pool.is_affordable, self.pool.market.list_open_orders()))
         counts = self.refusal_counts
         for closed in counts.keys() - {order.output.input for order in orders}:
             del counts[closed]
         orders.sort(key=lambda order: counts[order.output.input])
         untried = [order for order in orders if not counts[order.output.input]]
-        return untried[: self.max_order_count] or orders[:1]
+        if len(untried) < len(orders) and (not untried or time.monotonic() >= self.retry_time):
+            return [orders[len(untried)]]
+        return untried[: self.max_order_count]
 
     def _submit_settlement(self, gateway: FeedGateway, orders: list[Order]) -> str | None:
         try:

@@ -204,3 +204,23 @@ def test_settles_at_a_release_that_recommends_no_surplus(devnet, monkeypatch):
     exchange = create_exchange(devnet.faucet, devnet.urls[0])
     exchange.market.place_order(exchange.trader, 10, 5 * ADA)
     assert Batcher(exchange.batcher, exchange.pool, [devnet.urls[0]]).settle_next_batch(TIMEOUT_S)
+
+
+def test_retries_a_refused_order_although_new_orders_keep_arriving(devnet, monkeypatch):
+    exchange = create_exchange(devnet.faucet, devnet.urls[0])
+    market = exchange.market
+    refused_input = market.place_order(exchange.trader, 10, 5 * ADA).output.input
+
+    def refuse_submission(*_):
+        monkeypatch.undo()
+        body = {"status_code": 400, "error": "Bad Request", "message": "an input is spent"}
+        raise ApiError(SimpleNamespace(status_code=400, json=lambda: body))
+
+    monkeypatch.setattr(BlockFrostApi, "transaction_submit", refuse_submission)
+    batcher = Batcher(exchange.batcher, exchange.pool, [devnet.urls[0]])
+    assert batcher.settle_next_batch(TIMEOUT_S) is None
+    for _ in range(2):
+        new_id = str(market.place_order(exchange.trader, 10, 5 * ADA).output.input.transaction_id)
+        wait_until(lambda new_id=new_id: new_id in batcher.gateway.apply_events(timeout_s=1))
+        assert batcher.settle_next_batch(TIMEOUT_S)
+    assert refused_input not in [order.output.input for order in market.list_open_orders()]
