@@ -9,7 +9,7 @@ use itertools::Itertools;
 use rayon::prelude::*;
 use surge_crypto::{Hash28, Hash32, ed25519};
 use surge_ledger::{
-    Address, AssetId, Coin, GenesisOutput, LedgerParameters, Output, OutputReference,
+    Address, AssetId, Coin, Credential, GenesisOutput, LedgerParameters, Output, OutputReference,
     TEST_NETWORK_ID, Value,
 };
 
@@ -27,6 +27,9 @@ pub(super) const MIN_OUTPUT_COIN: Coin = 3_000_000;
 pub(super) const REFERENCE_SCRIPT_COIN: Coin = 10_000_000;
 /// What the order validator demands for an order's token.
 pub(super) const ORDER_PRICE: Coin = 1_000_000;
+
+/// Upper bound on the stablecoins of one payment.
+pub(super) const MAX_STABLECOIN_PAYMENT: u64 = 5_000_000_000;
 
 const MAX_SCRIPT_FEE: Coin = 2_000_000;
 const OUTPUTS_PER_IDLE_ACCOUNT: usize = 1_000;
@@ -59,6 +62,8 @@ pub(super) struct Funds {
     /// The coin with which a batcher of `[load.exchange]` opens its pool. It can buy every order.
     pub pool_coin: Coin,
     pub token: AssetId,
+    /// Without padding, each output of a trader holds it.
+    pub stablecoin: AssetId,
 }
 
 impl Funds {
@@ -96,6 +101,19 @@ impl Funds {
         if rows.iter().any(|row| row.kind == RowKind::Order) {
             trader_value = trader_value.with_asset(token.clone(), use_count);
         }
+
+        let stablecoin = AssetId {
+            policy: Hash28::digest(b"surge/load/stablecoin"),
+            name: b"USD".to_vec(),
+        };
+        if !config.padding {
+            trader_value =
+                trader_value.with_asset(stablecoin.clone(), MAX_STABLECOIN_PAYMENT * use_count);
+        }
+        let keys = KeyDerivation {
+            seed,
+            has_stake_credentials: !config.padding,
+        };
 
         let mut market_counts: BTreeMap<u32, usize> = BTreeMap::new();
         for row in rows.iter().filter(|row| row.kind != RowKind::Transfer) {
@@ -139,7 +157,7 @@ impl Funds {
             });
         create_accounts(
             &mut outputs,
-            seed,
+            keys,
             "idle",
             idle_counts.collect(),
             &Value::from_coin(MIN_OUTPUT_COIN),
@@ -147,22 +165,22 @@ impl Funds {
         let mut funds = Self {
             traders: create_accounts(
                 &mut outputs,
-                seed,
+                keys,
                 "trader",
                 trader_counts.collect(),
                 &trader_value,
             ),
-            batchers: create_accounts(&mut outputs, seed, "batcher", pool_counts, &pool_value),
+            batchers: create_accounts(&mut outputs, keys, "batcher", pool_counts, &pool_value),
             liquidators: create_accounts(
                 &mut outputs,
-                seed,
+                keys,
                 "liquidator",
                 market_counts,
                 &Value::from_coin(unit_coin),
             ),
             operators: create_accounts(
                 &mut outputs,
-                seed,
+                keys,
                 "operator",
                 setup_counts.into_iter().collect(),
                 &operator_value,
@@ -173,6 +191,7 @@ impl Funds {
             unit_coin,
             pool_coin,
             token,
+            stablecoin,
         };
         if config.exchange.is_some() {
             rows.iter()
@@ -258,10 +277,19 @@ fn count_wallet_outputs(rows: &[Row], groups: RowGroups) -> BTreeMap<u32, [usize
         .collect()
 }
 
+#[derive(Clone, Copy)]
+struct KeyDerivation {
+    seed: u64,
+    has_stake_credentials: bool,
+}
+
 /// Derives one account per entry of `output_counts`, and appends that many outputs of `value`.
 fn create_accounts(
     outputs: &mut Vec<GenesisOutput>,
-    seed: u64,
+    KeyDerivation {
+        seed,
+        has_stake_credentials,
+    }: KeyDerivation,
     role: &str,
     output_counts: BTreeMap<u32, usize>,
     value: &Value,
@@ -279,7 +307,10 @@ fn create_accounts(
     };
     let keys: Vec<_> = output_counts.into_par_iter().map(derive_account).collect();
     let accounts = keys.into_iter().map(|(index, output_count, key)| {
-        let address = Address::from_key(TEST_NETWORK_ID, &key.public_key());
+        let key_hash = key.public_key().hash();
+        // No row uses a stake key, so any hash serves.
+        let stake = has_stake_credentials.then(|| Credential::Key(Hash28::digest(&key_hash.0)));
+        let address = Address::new(TEST_NETWORK_ID, Credential::Key(key_hash), stake);
         let first_entry = outputs.len();
         let counts = (0..output_count)
             .step_by(u16::MAX.into())
@@ -289,7 +320,7 @@ fn create_accounts(
         (
             index,
             Account {
-                key_hash: key.public_key().hash(),
+                key_hash,
                 key,
                 address,
                 genesis_entries: first_entry..outputs.len(),

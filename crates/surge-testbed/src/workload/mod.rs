@@ -70,6 +70,9 @@ pub struct LoadConfig {
     pub impatient_clients: bool,
     /// Whether cancellations, settlements and liquidations run the example exchange's validators.
     pub use_validators: bool,
+    /// Whether each transaction is padded to its row's size. Without padding, wallets have base
+    /// addresses and a second token, payments vary, and a fifth of the traders use each key once.
+    pub padding: bool,
     /// Adds batchers, cancellations and oracles, and implies `use_validators`.
     pub exchange: Option<ExchangeConfig>,
     pub trace: Option<PathBuf>,
@@ -98,6 +101,7 @@ impl Default for LoadConfig {
             resend_after_s: None,
             impatient_clients: false,
             use_validators: false,
+            padding: true,
             exchange: None,
             trace: None,
             phases: Vec::new(),
@@ -127,6 +131,7 @@ pub struct Workload {
     /// Whether the first transaction of each batcher registers its account.
     uses_accounts: bool,
     has_impatient_clients: bool,
+    has_padding: bool,
 }
 
 impl Workload {
@@ -166,6 +171,7 @@ impl Workload {
             exchange,
             uses_validators: config.runs_validators(),
             has_impatient_clients: config.impatient_clients,
+            has_padding: config.padding,
         })
     }
 

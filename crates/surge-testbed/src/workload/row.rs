@@ -67,6 +67,13 @@ impl RowKind {
         matches!(self, Self::Settle | Self::Chain) || self.needs_account()
     }
 
+    pub(super) fn is_signed_by_trader(self) -> bool {
+        matches!(
+            self,
+            Self::Transfer | Self::Order | Self::Cancel | Self::Endorsement
+        )
+    }
+
     pub(super) fn needs_account(self) -> bool {
         matches!(self, Self::Withdrawal | Self::Certificate)
     }

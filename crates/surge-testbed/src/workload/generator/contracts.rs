@@ -15,7 +15,7 @@ use super::{
     transactions::Draft,
 };
 use crate::workload::{
-    funds::{MIN_OUTPUT_COIN, ORDER_PRICE, REFERENCE_SCRIPT_COIN},
+    funds::{Account, MIN_OUTPUT_COIN, ORDER_PRICE, REFERENCE_SCRIPT_COIN},
     row::Row,
     validators::{
         ORDER_VALIDATOR, POOL_VALIDATOR, POSITION_VALIDATOR, REACTION_TIME_MS, Validator,
@@ -79,8 +79,9 @@ pub(super) fn create_datum_output(address: &Address, value: &Value, datum: &[u8]
         .expect("the datum is valid Plutus data")
 }
 
-/// Returns a payment that counts only for the input `spent`.
-fn create_payment(spent: OutputReference, address: &Address, coin: Coin) -> Output {
+/// Returns a payment that counts only for the input `spent`. The validators accept no stake credential.
+fn create_payment(spent: OutputReference, payee: &Account, coin: Coin) -> Output {
+    let address = &Address::new(TEST_NETWORK_ID, payee.address.payment_credential(), None);
     let datum = codec::encode(&Record::new(spent));
     create_datum_output(address, &Value::from_coin(coin), &datum)
 }
@@ -224,7 +225,7 @@ impl LoadGenerator<'_> {
 
     pub(super) fn build_validated_liquidation(&mut self, row: &Row) -> Draft {
         let [position, price] = self.select_loan(row);
-        let lender = &self.workload.funds.operators[&row.market.into()].address;
+        let lender = &self.workload.funds.operators[&row.market.into()];
         let inputs = [position, self.take_position(row.market)];
         let builder = self
             .begin_validated_spend(&POSITION_VALIDATOR, inputs[1].reference)
@@ -279,7 +280,7 @@ impl LoadGenerator<'_> {
             .fold(builder, |builder, (trader, order)| {
                 let payment = create_payment(
                     order.reference,
-                    &funds.traders[trader].address,
+                    &funds.traders[trader],
                     funds.unit_coin + ORDER_PRICE,
                 );
                 add_redeemer(builder.add_output(payment), order, inputs, units)

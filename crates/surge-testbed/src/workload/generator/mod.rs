@@ -8,6 +8,7 @@ mod markets;
 mod order_book;
 mod row_states;
 mod transactions;
+mod wallets;
 
 use foldhash::HashSet;
 use rayon::prelude::*;
@@ -193,7 +194,6 @@ impl Iterator for LoadGenerator<'_> {
 impl UnsignedRow {
     fn sign(self, workload: &Workload) -> LoadItem {
         let row = &self.row;
-        let keys = workload.list_signing_keys(row);
         let effects = self
             .drafts
             .first()
@@ -202,7 +202,11 @@ impl UnsignedRow {
         let signed: Vec<_> = self
             .drafts
             .into_iter()
-            .map(|draft| draft.transaction.sign(&keys))
+            .map(|draft| {
+                draft
+                    .transaction
+                    .sign(&draft.signers.list_keys(workload, row))
+            })
             .collect();
         let entry_nodes = workload.table.get_entry_nodes(row).iter();
         let submissions = entry_nodes

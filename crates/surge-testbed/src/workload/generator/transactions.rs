@@ -16,6 +16,7 @@ use super::{
     contracts::create_datum_output,
     holdings::ExpectedOutput,
     order_book::Order,
+    wallets::Signers,
 };
 use crate::workload::{
     COSTLY_SCRIPT, FAILING_SCRIPT, RowEffects,
@@ -29,6 +30,7 @@ const MAX_MERGED_RECEIPT_COUNT: usize = 2;
 /// A balanced transaction without its signature.
 pub(super) struct Draft {
     pub transaction: UnsignedTransaction,
+    pub signers: Signers,
     pub effects: RowEffects,
 }
 
@@ -66,11 +68,7 @@ impl LoadGenerator<'_> {
     }
 
     fn build_transfer(&mut self, row: &Row, recipient: u32) -> Draft {
-        let funds = &self.workload.funds;
-        let payment = Output::new(
-            &funds.traders[&recipient].address,
-            &Value::from_coin(funds.unit_coin),
-        );
+        let payment = self.create_transfer_output(recipient);
         let receipts = std::iter::from_fn(|| self.holdings.take_mature_receipt(row));
         let receipts = receipts.take(MAX_MERGED_RECEIPT_COUNT).collect();
         let (draft, payment) =
@@ -279,7 +277,10 @@ impl LoadGenerator<'_> {
                 .states
                 .add_child(parent, self.row_index as u32);
         }
-        let signer = self.workload.funds.get_signer(row);
+        let (signers, change_address) = (
+            self.select_signers(row, inputs),
+            self.create_change_address(row),
+        );
         let builder = inputs.iter().fold(builder, |builder, input| {
             builder.add_input(input.reference, &input.output)
         });
@@ -287,8 +288,12 @@ impl LoadGenerator<'_> {
         let builder = builder
             .set_padding_seed(self.row_index as u64)
             .set_ttl(self.config.get_slot(self.get_expiry_time(row)))
-            .pad_to(row.size_bytes.into());
-        let signer_count = self.workload.list_signing_keys(row).len();
+            .pad_to(if self.workload.has_padding {
+                row.size_bytes.into()
+            } else {
+                0
+            });
+        let signer_count = signers.list_keys(self.workload, row).len();
         // Without room for padding, a row can equal the failed row whose inputs it spends again.
         let mut fee_percent = row.compute_fee_percent(revision).into();
         let (transaction, outputs) = loop {
@@ -297,7 +302,7 @@ impl LoadGenerator<'_> {
                 .set_fee_percent(fee_percent)
                 .balance(
                     &self.config.initial_parameters.ledger,
-                    &signer.address,
+                    &change_address,
                     signer_count,
                 )
                 .expect("genesis funds cover every row");
@@ -327,6 +332,7 @@ impl LoadGenerator<'_> {
         (
             Draft {
                 transaction,
+                signers,
                 effects,
             },
             outputs.collect(),

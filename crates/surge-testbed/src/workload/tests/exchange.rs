@@ -25,7 +25,12 @@ fn decode_item(item: &LoadItem) -> Arc<VerifiedTransaction> {
 /// Every 2 s a producer selects the cancellations first, and the feed retracts what has lost.
 #[test]
 fn batcher_rebuilds_lost_chains_until_every_order_is_spent_once() {
-    let workload = create_workload(LOAD).unwrap();
+    check_lost_chains(LOAD);
+    check_lost_chains(&format!("padding = false\n{LOAD}"));
+}
+
+fn check_lost_chains(load: &str) {
+    let workload = create_workload(load).unwrap();
     let (config, mut batch) = begin_lane_batch(&workload, Lane::Ranking);
     let mut generator = workload.generate(&config, Timestamp(0));
     let (mut pending, mut landed, mut lost_count) = (Vec::new(), Vec::new(), 0);

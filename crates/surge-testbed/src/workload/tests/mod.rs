@@ -372,3 +372,62 @@ fn chained_stake_actions_apply_to_the_ledger() {
         );
     }
 }
+
+#[test]
+fn load_without_padding_has_base_addresses_tokens_and_single_use_keys() {
+    let config = toml::from_str(&format!("padding = false\n{MIXED_LOAD}")).unwrap();
+    let workload = Workload::new(&config, 1, 4).unwrap();
+    let (config, mut batch) = begin_genesis_batch(&workload);
+    let mut addresses_by_trader = std::collections::BTreeMap::<_, Vec<_>>::new();
+    let (mut payment_values, mut sizes) = (Vec::new(), BTreeSet::new());
+    for item in workload.generate_shard(&config, Timestamp(0), |_| true) {
+        let transaction = verify_transaction(&item.submissions[0].bytes).unwrap();
+        check_and_apply(&config, &mut batch, &transaction);
+        // The last item of a transaction is its auxiliary data, or null.
+        assert_eq!(transaction.bytes().last(), Some(&0xf6));
+        if item.kind == RowKind::Transfer {
+            let [payment, change] = [0, 1].map(|index| {
+                batch
+                    .get_output(&transaction.id().get_output_reference(index))
+                    .unwrap()
+            });
+            assert!(
+                [&payment, &change]
+                    .iter()
+                    .all(|output| output.address().stake_credential().is_some())
+            );
+            let trader = workload.get_row(item.row_index as u32).trader;
+            addresses_by_trader
+                .entry(trader)
+                .or_default()
+                .push(change.address_bytes().to_vec());
+            payment_values.push(payment.value());
+            sizes.insert(transaction.bytes().len());
+        }
+    }
+    let address_counts = (addresses_by_trader
+        .values()
+        .filter(|addresses| addresses.len() > 1))
+    .map(|addresses| (addresses.iter().unique().count(), addresses.len()));
+    let (constant, rotating): (Vec<_>, Vec<_>) =
+        address_counts.partition(|&(unique_count, _)| unique_count == 1);
+    assert!(
+        rotating
+            .iter()
+            .all(|(unique_count, count)| unique_count == count)
+    );
+    assert!((7..=10).contains(&rotating.len()) && constant.len() > 3 * rotating.len());
+    let token_count = (payment_values.iter())
+        .filter(|value| value.get_quantity(&workload.funds.stablecoin) > 0)
+        .count();
+    assert!((25..42).contains(&(100 * token_count / payment_values.len())));
+    assert!(
+        payment_values
+            .iter()
+            .map(|value| value.coin)
+            .unique()
+            .count()
+            > payment_values.len() / 3
+    );
+    assert!(sizes.len() > 10 && sizes.last() < Some(&800), "{sizes:?}");
+}
