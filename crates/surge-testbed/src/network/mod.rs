@@ -83,6 +83,10 @@ impl NetworkPlan {
             },
         );
         scenario.chain.apply_overrides(&mut genesis);
+        anyhow::ensure!(
+            genesis.parameters.work.is_some() || scenario.chain.work == Default::default(),
+            "[chain.work] needs chain.protocol_version 2 or later"
+        );
         let config = genesis.build_config().context("invalid [chain] table")?;
         let changed_timing = (scenario.chain.compute_changed_timing(&config))
             .context("invalid [chain.timing_change] table")?;

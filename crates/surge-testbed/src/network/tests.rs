@@ -64,3 +64,27 @@ fn colocated_relays_have_the_region_of_their_pool_and_their_own_link() {
         assert_eq!(settings.get_link_mbit_s(pool), 10.0);
     }
 }
+
+#[test]
+fn chain_table_overrides_the_work_budget() {
+    let create_plan = |keys: &str| {
+        let text = format!(
+            "load.phases = [{{ duration_s = 1, tx_per_s = 1 }}]\n[chain]\nwork.budget_rate_ns_s = 3_000_000_000\n{keys}"
+        );
+        NetworkPlan::new(&Scenario::parse(&text, |_| {})?)
+    };
+    let limits = create_plan("")
+        .unwrap()
+        .genesis()
+        .parameters
+        .work
+        .clone()
+        .unwrap();
+    let expected = surge_consensus::WorkLimits {
+        budget_rate_ns_s: 3_000_000_000,
+        ..Default::default()
+    };
+    assert_eq!(limits, expected);
+    let error = create_plan("protocol_version = 1").err().unwrap();
+    assert!(error.to_string().contains("[chain.work]"), "{error}");
+}

@@ -179,7 +179,7 @@ impl NetworkLayout<'_> {
             genesis_file: Path::new("..").join(GENESIS_FILE),
             keys_file: KEYS_FILE.into(),
             data_directory: DATA_DIRECTORY.into(),
-            retained_block_count: None,
+            retained_block_count: self.settings.get_retained_block_count(index),
             memory_budget_mb: None,
             signing_record_file: None,
             trusted_checkpoint: None,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;
-use surge_consensus::{ChainConfig, ChainRule, Genesis, TIMING_PREFIX, Timing};
+use surge_consensus::{ChainConfig, ChainRule, Genesis, TIMING_PREFIX, Timing, WorkLimits};
 use surge_ledger::{Epoch, ParameterProposal, ProtocolVersion, Slot};
 
 use crate::network::LOAD_START_MS;
@@ -17,6 +17,25 @@ pub struct TimingChange {
     /// By the names of the fields of [`Timing`].
     #[serde(flatten)]
     pub values: BTreeMap<String, u64>,
+}
+
+/// The `[chain.work]` table: overrides of the [`WorkLimits`] of the same names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WorkSettings {
+    pub max_body_ns: Option<u64>,
+    pub max_eb_ns: Option<u64>,
+    pub budget_depth_ns: Option<u64>,
+    pub budget_rate_ns_s: Option<u64>,
+}
+
+impl WorkSettings {
+    fn apply_overrides(&self, limits: &mut WorkLimits) {
+        limits.max_body_ns = self.max_body_ns.unwrap_or(limits.max_body_ns);
+        limits.max_eb_ns = self.max_eb_ns.unwrap_or(limits.max_eb_ns);
+        limits.budget_depth_ns = self.budget_depth_ns.unwrap_or(limits.budget_depth_ns);
+        limits.budget_rate_ns_s = self.budget_rate_ns_s.unwrap_or(limits.budget_rate_ns_s);
+    }
 }
 
 impl TimingChange {
@@ -91,6 +110,8 @@ macro_rules! define_chain_settings {
             /// The epoch for which every pool endorses the newest version when the load starts.
             pub upgrade_epoch: Option<u64>,
             pub timing_change: Option<TimingChange>,
+            #[serde(default)]
+            pub work: WorkSettings,
             $(pub $field: Option<$type>,)*
         }
 
@@ -105,6 +126,9 @@ macro_rules! define_chain_settings {
                 $(if let Some(value) = self.$field {
                     genesis.$group.$field = value;
                 })*
+                if let Some(limits) = &mut genesis.parameters.work {
+                    self.work.apply_overrides(limits);
+                }
                 // A scenario may shorten the cool-down, which lasts `security_parameter` blocks.
                 genesis.consensus.allow_weak_settlement = self.security_parameter.is_some_and(|depth| {
                     genesis.parameters.rules().has_endorsed_timing

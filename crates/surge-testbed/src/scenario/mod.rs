@@ -81,6 +81,9 @@ pub struct NetworkSettings {
     pub stake_zipf_exponent: f64,
     pub target_peer_count: usize,
     pub snapshot_threshold_s: u64,
+    /// If it is set, every node but the first `archive_node_count` prunes older confirmed blocks.
+    pub retained_block_count: Option<u64>,
+    pub archive_node_count: usize,
     /// The region of each node, from a host list. If it is not empty, it replaces `region_weights`.
     #[serde(skip)]
     pub node_regions: Vec<usize>,
@@ -111,6 +114,8 @@ impl Default for NetworkSettings {
             stake_zipf_exponent: 0.4,
             target_peer_count: 12,
             snapshot_threshold_s: surge_protocol::DEFAULT_SNAPSHOT_THRESHOLD.as_secs(),
+            retained_block_count: None,
+            archive_node_count: 1,
             node_regions: Vec::new(),
         }
     }
@@ -194,6 +199,12 @@ impl NetworkSettings {
             .unwrap_or(self.link_mbit_s)
     }
 
+    /// Returns the number of confirmed blocks whose data `node` keeps, or `None` if it does not prune.
+    pub fn get_retained_block_count(&self, node: usize) -> Option<u64> {
+        self.retained_block_count
+            .filter(|_| node >= self.archive_node_count)
+    }
+
     /// Returns the nodes from which `node` starts peer discovery.
     pub fn iter_bootstrap_nodes(&self, node: usize) -> impl Iterator<Item = usize> {
         let is_public = |&index: &usize| self.iter_fixed_peers(index).next().is_none();
@@ -272,6 +283,12 @@ impl NetworkSettings {
             "network.stake_zipf_exponent",
             self.stake_zipf_exponent,
             0.0..=3.0,
+        )?;
+        // The checker replays the chain from these nodes.
+        check_range(
+            "network.archive_node_count",
+            self.archive_node_count,
+            1..=self.node_count,
         )?;
         check_range("network.target_peer_count", self.target_peer_count, 1..=64)?;
         let region_count = self.region_weights.len();

@@ -29,6 +29,10 @@ pub struct Disk {
     objects: FixedBitSet,
     /// The expiry slots of the objects that no confirmed block references.
     leases: HashMap<ObjectIndex, Slot>,
+    /// If it is set, the manifests and bundles below this many confirmed blocks are deleted.
+    retained_block_count: Option<u64>,
+    /// While it prunes: the height of the newest confirmed block that references each object.
+    reference_heights: HashMap<ObjectIndex, Height>,
     confirmed: Arc<AppliedBlock>,
     headers: BTreeMap<(Height, BlockHash), Header>,
     committed_ebs: BTreeMap<(Height, AnnouncementId), Arc<ValidatedEb>>,
@@ -49,6 +53,8 @@ impl Disk {
             archive,
             objects: FixedBitSet::new(),
             leases: HashMap::default(),
+            retained_block_count: None,
+            reference_heights: HashMap::default(),
             confirmed: genesis_block,
             headers: BTreeMap::new(),
             committed_ebs: BTreeMap::new(),
@@ -60,6 +66,13 @@ impl Disk {
             peer_addresses: Vec::new(),
             backfill_heights: Range::default(),
             history_gap: HistoryGap::default(),
+        }
+    }
+
+    pub fn with_pruning(self, retained_block_count: Option<u64>) -> Self {
+        Self {
+            retained_block_count,
+            ..self
         }
     }
 
@@ -197,7 +210,11 @@ impl Disk {
     fn replace_confirmed(&mut self, block: Arc<AppliedBlock>) {
         for index in self.archive.confirm_block(&block) {
             self.leases.remove(&index);
+            if self.retained_block_count.is_some() {
+                self.reference_heights.insert(index, block.height);
+            }
         }
+        self.prune_objects(block.height);
         for (index, _) in self
             .leases
             .extract_if(|_, expiry_slot| *expiry_slot < block.slot)
@@ -215,6 +232,25 @@ impl Disk {
             })
         });
         self.confirmed = block;
+    }
+
+    /// Keeps the bodies, as a real store does for two epochs, and the blocks that a snapshot skipped.
+    fn prune_objects(&mut self, confirmed_height: Height) {
+        let Some(retained_count) = self.retained_block_count else {
+            return;
+        };
+        // A real store prunes no block that is still being backfilled.
+        let is_complete =
+            |height| self.backfill_heights.is_empty() || height < self.backfill_heights.start;
+        let max_height = confirmed_height.saturating_sub(retained_count);
+        for (index, _) in (self.reference_heights)
+            .extract_if(|_, height| *height <= max_height && is_complete(*height))
+        {
+            if !matches!(self.archive.get_object(index).key(), ObjectKey::Body(_)) {
+                self.objects.grow(index + 1);
+                self.objects.remove(index);
+            }
+        }
     }
 
     fn find_location(&self, id: &TransactionId) -> Option<TransactionLocation> {

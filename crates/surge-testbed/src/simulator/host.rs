@@ -93,7 +93,7 @@ impl<'a> Host<'a> {
             clock_offset: rng.random_range(Duration::ZERO..=world.settings.max_clock_offset),
             transport: Transport::new(world, index, ChaCha8Rng::from_rng(&mut rng)),
             rng,
-            disk: world.create_disk(),
+            disk: world.create_disk(index),
             signing_record: SigningRecord::default(),
             process: None,
             charged_ip_bytes: 0,
@@ -240,7 +240,7 @@ impl<'a> Host<'a> {
         self.disk = self
             .disk_backups
             .remove(&fault_index)
-            .unwrap_or_else(|| self.world.create_disk());
+            .unwrap_or_else(|| self.world.create_disk(self.index));
         if let Some(audit) = &mut self.audit {
             audit.handle_disk_loss();
         }

@@ -48,8 +48,9 @@ impl<'a> World<'a> {
         })
     }
 
-    pub fn create_disk(&self) -> Disk {
+    pub fn create_disk(&self, node: usize) -> Disk {
         Disk::new(self.archive.clone(), self.genesis_block.clone())
+            .with_pruning(self.plan.scenario.network.get_retained_block_count(node))
     }
 
     pub fn get_delay(&self, sender: usize, receiver: usize) -> Duration {

@@ -282,3 +282,35 @@ fn only_unreferenced_objects_expire() {
         );
     }
 }
+
+#[test]
+fn pruning_deletes_bundles_below_the_retained_blocks() {
+    let mut stores = Stores::new();
+    stores.disk = stores.disk.with_pruning(Some(1));
+    let object = Object::Bundle(stores.data.bundles[0].bundle.clone());
+    let key = object.key();
+    stores.write_records([Record::Object {
+        object,
+        expiry_slot: 2_000,
+    }]);
+    let confirm_block = |stores: &mut Stores, block: &Arc<AppliedBlock>| {
+        stores.write_records(Record::list_for_applied_block(block));
+        stores.write_records([Record::Confirm(block.clone())]);
+        stores.database.prune_history(1).unwrap();
+        let stores: [&dyn Store; 2] = [&stores.database, &stores.disk];
+        stores.map(|store| store.get_object(&key).unwrap().is_some())
+    };
+    for block in stores.blocks.clone() {
+        assert_eq!(confirm_block(&mut stores, &block), [true; 2]);
+    }
+    // The database also waits until no retained block can share the bundle.
+    let content = BlockContent {
+        min_slot: 20_000,
+        ..BlockContent::default()
+    };
+    let child = stores.network.extend_chain(&stores.blocks[1], content);
+    confirm_block(&mut stores, &child);
+    let grandchild = stores.network.extend_chain(&child, BlockContent::default());
+    assert_eq!(confirm_block(&mut stores, &grandchild), [false; 2]);
+    stores.assert_indexed(true);
+}
