@@ -76,7 +76,7 @@ The second build had a gap of 8 slots, 11 slots per block, rounds of 2 s and a c
 | Rollbacks per node and minute | 1 | 6 |
 | Announced EBs that were certified | 79% | 58% |
 
-Then a region with 40% of the stake was down for 60 s, and 44% of the liquidations of that time missed. Its nodes converged in 12 s. But 60 to 100 s later, 82% of the load and 98% of the liquidations still missed, and only 19 EBs were certified in 80 s. During the outage, up to 57% of the surviving nodes were not ready, and afterwards the load generator fell 7 s behind.
+Then a region with 40% of the stake was down for 60 s, and 44% of the liquidations of that time missed. Its nodes converged in 12 s. But 60 to 100 s later, 82% of the load and 98% of the liquidations still missed, and only 19 EBs were certified in 80 s. During the outage, up to 57% of the surviving nodes were not ready, and afterwards the [load generator fell 7 s behind](testbed-clients.md#an-outage-on-600-nodes).
 
 ## What a run costs
 

@@ -138,3 +138,23 @@ After an attack, half of the orders missed although payments landed. The batcher
 its refusal. If its replacement landed later, the batcher put the spent order into every settlement, and got 400
 until the run's timeout. It now keeps every transaction until that has landed. The example exchange's batcher keeps
 no such record, because it derives the open orders from the feed.
+That batcher had another fault: it retried the orders of a refused settlement only when no new order waited, so a busy
+market starved them. They now go first, except for 10 s after a retry has failed.
+
+## An outage on 600 nodes
+
+When two fifths of 600 real nodes failed, the clients' thread fell 7 s behind, so its rows were late and its record
+had gaps. `measure_outage` replays such an outage against scripted nodes,
+and times both threads: the generator never fell behind. Two scans of the clients grew with the backlog times the nodes.
+
+| Scan | Now |
+|---|---|
+| Each node that stopped being ready scanned the open transactions of all nodes | Each node lists its own admissions |
+| Each answer to a retry scanned the whole retry queue | Answers cause a scan only after a pause of 2 µs per entry. A tick always scans |
+
+With both changes, 220 s of load took the clients 6.2 s instead of 19.6 s, and their longest lag was 0.01 s instead of
+1.9 s. That is one run each, in the test profile, on a shared machine. The changes were not measured separately.
+
+A run also lost its whole report if the final replay failed, and one stalled node held it until the drain's timeout.
+The report is now written before the replay too. A fixed shorter timeout would have cut off backfills that were still
+progressing, so only two minutes without any progress end the wait.

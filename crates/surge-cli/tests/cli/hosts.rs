@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeSet, thread, time::Duration};
 
+use rustix::process::Signal;
 use surge_testbed::{
     driver::{RunClock, get_unix_time_s},
     network::LOAD_START_MS,
     process::allocate_loopback_endpoints,
 };
 
-use crate::support::{FAST_CHAIN, Workspace};
+use crate::support::{FAST_CHAIN, Process, Workspace, wait_until};
 
 #[test]
 fn records_merge_after_a_host_restarts() {
@@ -93,15 +94,9 @@ fn records_merge_after_a_host_restarts() {
     );
 }
 
-#[test]
-fn emulating_hosts_inject_outages_into_their_own_nodes() {
-    let workspace = Workspace::new();
-    let fault = "[[faults]]\nkind = 'kill'\nat_s = 3\nduration_s = 4\nnodes = [1]";
-    workspace.write_file(
-        "scenario.toml",
-        &format!("{FAST_CHAIN}phases = [{{ duration_s = 10, tx_per_s = 20, entry_nodes = [1] }}]\n{fault}"),
-    );
-    let endpoints = allocate_loopback_endpoints(0..3).unwrap();
+/// Lists `host_count` hosts with one node each, and returns the options of a run that starts now.
+fn write_host_list(workspace: &Workspace, host_count: usize) -> String {
+    let endpoints = allocate_loopback_endpoints(0..host_count).unwrap();
     let lines = endpoints
         .iter()
         .map(|node| format!("127.0.0.1,{}\n", node.address.port()));
@@ -110,12 +105,25 @@ fn emulating_hosts_inject_outages_into_their_own_nodes() {
         &format!("address,first_port\n{}", lines.collect::<String>()),
     );
     let start_time_s = get_unix_time_s() + 1;
-    let options = format!("scenario.toml --hosts hosts.csv --start-time {start_time_s}");
-    let _hosts = [0, 1, 2].map(|host| {
-        let genesis = format!("hosts genesis {options} --host-index {host} --dir {host}");
-        workspace.run(&format!("{genesis} --emulate-links"), 0);
-        workspace.spawn(&format!("hosts start --dir {host}"))
-    });
+    format!("scenario.toml --hosts hosts.csv --start-time {start_time_s}")
+}
+
+fn start_emulating_host(workspace: &Workspace, options: &str, host: usize) -> Process {
+    let genesis = format!("hosts genesis {options} --host-index {host} --dir {host}");
+    workspace.run(&format!("{genesis} --emulate-links"), 0);
+    workspace.spawn(&format!("hosts start --dir {host}"))
+}
+
+#[test]
+fn emulating_hosts_inject_outages_into_their_own_nodes() {
+    let workspace = Workspace::new();
+    let fault = "[[faults]]\nkind = 'kill'\nat_s = 3\nduration_s = 4\nnodes = [1]";
+    workspace.write_file(
+        "scenario.toml",
+        &format!("{FAST_CHAIN}phases = [{{ duration_s = 10, tx_per_s = 20, entry_nodes = [1] }}]\n{fault}"),
+    );
+    let options = write_host_list(&workspace, 3);
+    let _hosts = [0, 1, 2].map(|host| start_emulating_host(&workspace, &options, host));
 
     let bench = format!("hosts bench {options} --output-dir out");
     workspace.run(&bench, 0);
@@ -130,8 +138,47 @@ fn emulating_hosts_inject_outages_into_their_own_nodes() {
             .iter()
             .any(|block| block["body_bytes"].as_u64() > Some(0))
     );
+    let phases = report["phases"].as_array().unwrap();
+    assert_eq!(phases.last().unwrap()["name"], "block_executed");
+    assert!(report["node_usage"]["disk_fraction"]["max"].as_f64() > Some(0.0));
+    assert!(
+        report["stake_bound"].is_number() && report["withdrawn_inclusion_fraction"].is_number()
+    );
 
     assert!(workspace.run(&bench, 2).contains("ms ago"));
+}
+
+#[test]
+fn failed_replay_keeps_the_figures() {
+    let workspace = Workspace::new();
+    let load = "phases = [{ duration_s = 5, tx_per_s = 20, entry_nodes = [1] }]";
+    let scenario =
+        format!("{FAST_CHAIN}{load}").replace("[network]", "[network]\nretained_block_count = 1");
+    workspace.write_file("scenario.toml", &scenario);
+    // Only node 0 would keep every block.
+    let options = write_host_list(&workspace, 4);
+    let _hosts = [1, 2, 3].map(|host| start_emulating_host(&workspace, &options, host));
+    let output = workspace.run(&format!("hosts bench {options} --output-dir out"), 1);
+    assert!(output.contains("the replay failed"), "{output}");
+    assert_eq!(workspace.read_json("out/report.json")["landed_count"], 100);
+}
+
+#[test]
+fn interrupted_bench_writes_an_unchecked_report() {
+    let workspace = Workspace::new();
+    workspace.write_file(
+        "scenario.toml",
+        &format!("{FAST_CHAIN}phases = [{{ duration_s = 600, tx_per_s = 1 }}]"),
+    );
+    let options = write_host_list(&workspace, 1);
+    let _host = start_emulating_host(&workspace, &options, 0);
+    let bench = workspace.spawn(&format!("hosts bench {options} --output-dir out"));
+    wait_until("the bench has created its directory", || {
+        workspace.get_path("out").exists()
+    });
+    assert_eq!(bench.stop(Signal::TERM).code(), Some(1));
+    let checks = &workspace.read_json("out/report.json")["inconclusive_checks"];
+    assert_eq!(checks[0], "the run ended before its checks");
 }
 
 #[test]

@@ -64,7 +64,7 @@ pub use node::NodeView;
 use node::ObservedNode;
 pub use outcome::{Outcome, Timeline, was_revision_refused};
 pub use progress::Progress;
-pub use status::StatusQuery;
+pub use status::{DrainWait, StatusQuery};
 pub use storage::{StoredHistory, StoredRow};
 pub use submission::{SubmitRequest, create_row, iter_failover_order};
 
@@ -108,6 +108,8 @@ pub struct Client {
     /// The transactions that may have to be sent again.
     open_transactions: BTreeMap<SubmissionKey, Bytes>,
     retry_queue: BTreeSet<SubmissionKey>,
+    /// Before this time, only a tick scans `retry_queue`.
+    next_retry_scan_ms: RunTime,
     is_impatient: bool,
     backoffs: HashMap<SubmissionKey, backoff::Backoff>,
     /// The deferred and refused rows that the generator has yet to yield again.
@@ -153,6 +155,7 @@ impl Client {
             workload: plan.workload.clone(),
             open_transactions: BTreeMap::new(),
             retry_queue: BTreeSet::new(),
+            next_retry_scan_ms: 0,
             is_impatient: plan.scenario.load.impatient_clients,
             backoffs: HashMap::default(),
             awaited_rows: BTreeSet::new(),
@@ -179,8 +182,10 @@ impl Client {
 
     /// Allocates room for `row_count` rows, so that no reallocation delays a row in real time.
     pub fn reserve_rows(&mut self, row_count: usize) {
-        self.rows.reserve(row_count);
-        self.rows_by_transaction.reserve(row_count);
+        // Settlements and replacements are not scheduled.
+        let capacity = row_count + row_count / 4;
+        self.rows.reserve(capacity);
+        self.rows_by_transaction.reserve(capacity);
     }
 
     /// Advances timers. Call it every second.
@@ -242,6 +247,7 @@ impl Client {
 
     /// Records the number of applied blocks whose data `node` still lacks.
     pub fn handle_backfill(&mut self, node: usize, now: RunTime, block_count: u64) {
+        self.nodes[node].backfill_block_count = block_count;
         self.nodes[node].set_backfilling(now, block_count > 0);
     }
 

@@ -62,9 +62,13 @@ pub(super) struct ObservedNode {
     pub record: NodeRecord,
     pub view: NodeView,
     pub is_honest: bool,
+    /// The applied blocks whose data the node lacks.
+    pub backfill_block_count: u64,
     /// After a failed request, clients use other nodes until this time.
     pub avoided_until_ms: RunTime,
     pub has_retry_in_flight: bool,
+    /// Includes every open submission whose last attempt the node admitted.
+    pub admitted_submissions: Vec<SubmissionKey>,
     /// What was pending on the node when it last failed.
     pub interrupted_submissions: Vec<SubmissionKey>,
     /// The newest sample as the process reported it, without the totals of earlier processes.
@@ -78,8 +82,10 @@ impl ObservedNode {
             record: NodeRecord::default(),
             view: NodeView::default(),
             is_honest,
+            backfill_block_count: 0,
             avoided_until_ms: 0,
             has_retry_in_flight: false,
+            admitted_submissions: Vec::new(),
             interrupted_submissions: Vec::new(),
             process_sample: Some(CounterSample::default()),
         }

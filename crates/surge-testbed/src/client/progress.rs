@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::Client;
+use super::{Client, DrainWait};
 use crate::{
     network::LOAD_START_MS,
     record::{ChainBlock, RunTime},
@@ -16,6 +16,7 @@ const RECENT_BLOCK_COUNT: usize = 12;
 pub struct Progress {
     pub now_ms: RunTime,
     pub is_draining: bool,
+    pub drain_wait: Option<DrainWait>,
     pub submitted_count: usize,
     pub landed_count: usize,
     pub confirmed_count: usize,
@@ -37,6 +38,11 @@ impl Client {
         Progress {
             now_ms: now,
             is_draining: self.drain.has_started(now),
+            drain_wait: self
+                .drain
+                .has_started(now)
+                .then(|| self.find_drain_wait(now))
+                .flatten(),
             submitted_count: self.rows.len(),
             landed_count: self.chain.iter().map(count_rows).sum(),
             confirmed_count: self
@@ -91,14 +97,15 @@ impl fmt::Display for Progress {
             self.confirmed_height,
             self.serving_node_count,
         )?;
-        match self.recent_wait_ms {
-            Some((p50, p99)) => write!(
+        match (self.drain_wait, self.recent_wait_ms) {
+            (Some(wait), _) => write!(formatter, " | awaiting {wait}"),
+            (None, Some((p50, p99))) => write!(
                 formatter,
                 " | wait p50 {} s p99 {} s",
                 p50 / 1_000,
                 p99 / 1_000
             ),
-            None => Ok(()),
+            (None, None) => Ok(()),
         }
     }
 }

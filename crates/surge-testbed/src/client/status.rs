@@ -14,6 +14,26 @@ use crate::{
 const MAX_QUERY_COUNT: usize = 1_000;
 /// Period at which a draining run asks for the status of transactions that have not landed.
 const DRAIN_QUERY_INTERVAL_MS: RunTime = 5_000;
+/// Twice the time in which a node must converge, so that the checker sees a stalled one fail.
+pub(super) const STALL_TIMEOUT_MS: RunTime = 120_000;
+
+/// What keeps a draining run from ending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+pub enum DrainWait {
+    #[strum(to_string = "pending transactions")]
+    Transactions,
+    #[strum(to_string = "the confirmation of height {0}")]
+    Confirmation(u64),
+    /// `block_count` sums the blocks that they have yet to confirm or backfill, and one per node that does not serve.
+    #[strum(
+        to_string = "node {first_node} ({node_count} in all) to store and confirm {block_count} blocks"
+    )]
+    Nodes {
+        first_node: usize,
+        node_count: usize,
+        block_count: u64,
+    },
+}
 
 /// Asks one node for the status of transactions that it admitted.
 #[derive(Debug)]
@@ -47,6 +67,8 @@ pub(super) struct Drain {
     /// The height of the tip at `start_ms`. Confirming it shows that every fault has healed.
     start_height: Option<usize>,
     has_unresolved_transactions: bool,
+    /// While only nodes are awaited: since when they have lacked this number of blocks.
+    node_progress: Option<(RunTime, u64)>,
     pub has_stopped_submissions: bool,
     pub final_query_ms: Option<RunTime>,
     /// The highest block that a final status calls confirmed.
@@ -61,6 +83,7 @@ impl Drain {
             next_query_ms: plan.drain_start_ms(),
             start_height: None,
             has_unresolved_transactions: true,
+            node_progress: None,
             has_stopped_submissions: false,
             final_query_ms: None,
             reported_height: 0,
@@ -127,17 +150,51 @@ impl Client {
         }
     }
 
-    /// Whether the run is over: every admitted transaction has landed or expired and every
-    /// honest node has confirmed and stored all that landed, or the drain's deadline has passed.
+    /// Whether the run is over: nothing remains to wait for, or the drain's deadline has passed.
     pub fn is_drained(&self, now: RunTime) -> bool {
+        now >= self.drain.deadline_ms || self.find_drain_wait(now).is_none()
+    }
+
+    /// Whether only nodes remain to wait for, of which none has made progress for [`STALL_TIMEOUT_MS`].
+    pub fn has_drain_stalled(&self, now: RunTime) -> bool {
+        (self.drain.node_progress).is_some_and(|(since_ms, _)| now >= since_ms + STALL_TIMEOUT_MS)
+    }
+
+    /// Returns `None` once every admitted transaction has landed or expired, and every honest node
+    /// has confirmed and stored all that landed.
+    pub(super) fn find_drain_wait(&self, now: RunTime) -> Option<DrainWait> {
         let is_idle = !self.has_open_requests()
             && !self.is_awaiting_rows(now)
             && self
                 .retry_queue
                 .iter()
                 .all(|&key| self.is_retry_deferred(key, now));
-        now >= self.drain.deadline_ms
-            || (is_idle && !self.drain.has_unresolved_transactions && self.is_load_confirmed())
+        if !is_idle || self.drain.has_unresolved_transactions {
+            return Some(DrainWait::Transactions);
+        }
+        let last_height = self
+            .chain
+            .iter()
+            .rposition(|block| self.blocks[&block.point.hash].has_transactions)
+            .map(|index| index + 1);
+        let required_height = last_height.max(self.drain.start_height).unwrap_or(0) as u64;
+        let (leader, leader_view) = self.find_leading_node()?;
+        if leader_view.confirmed_height < required_height {
+            return Some(DrainWait::Confirmation(required_height));
+        }
+        let remaining_counts = self.nodes.iter().enumerate().filter_map(|(index, node)| {
+            let remaining_count = required_height.saturating_sub(node.view.confirmed_height)
+                + node.backfill_block_count
+                + u64::from(!node.view.is_serving());
+            let is_awaited = index == leader || (node.is_observed() && node.is_honest);
+            (is_awaited && remaining_count > 0).then_some((index, remaining_count))
+        });
+        let (nodes, counts): (Vec<_>, Vec<_>) = remaining_counts.unzip();
+        Some(DrainWait::Nodes {
+            first_node: *nodes.first()?,
+            node_count: nodes.len(),
+            block_count: counts.into_iter().sum(),
+        })
     }
 
     /// Starts no further row or retry, so that no admission can follow the final queries.
@@ -169,26 +226,6 @@ impl Client {
         self.queue_final_queries(|_, _| true);
     }
 
-    fn is_load_confirmed(&self) -> bool {
-        let last_height = self
-            .chain
-            .iter()
-            .rposition(|block| self.blocks[&block.point.hash].has_transactions)
-            .map(|index| index + 1);
-        let required_height = last_height.max(self.drain.start_height).unwrap_or(0) as u64;
-        let leader = self.find_leading_node().map(|(index, _)| index);
-        let nodes = self.nodes.iter().enumerate();
-        nodes
-            .filter(|&(index, node)| {
-                Some(index) == leader || (node.is_observed() && node.is_honest)
-            })
-            .all(|(_, node)| {
-                node.view.is_serving()
-                    && !node.is_backfilling()
-                    && node.view.confirmed_height >= required_height
-            })
-    }
-
     pub(super) fn advance_drain(&mut self, now: RunTime) {
         if now < self.drain.next_query_ms || self.drain.final_query_ms.is_some() {
             return;
@@ -204,6 +241,12 @@ impl Client {
         });
         self.drain.has_unresolved_transactions =
             query_count > 0 || self.is_awaiting_rows(now) || self.has_open_requests();
+        self.drain.node_progress = match self.find_drain_wait(now) {
+            Some(DrainWait::Nodes { block_count, .. }) => (self.drain.node_progress)
+                .filter(|&(_, previous_count)| previous_count == block_count)
+                .or(Some((now, block_count))),
+            _ => None,
+        };
     }
 
     /// Queues queries for the admissions that `is_selected` accepts, and returns their number.

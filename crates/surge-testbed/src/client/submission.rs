@@ -25,6 +25,9 @@ const AVOIDANCE_MS: RunTime = 5_000;
 /// Time for which a transaction that a node calls invalid is retried. It covers a parent that
 /// went to another node and becomes visible only in an endorser block or a ranking block.
 pub(super) const INVALID_RETRY_MS: RunTime = 45_000;
+/// The rate at which answers may cause scans of the retry queue, so that the answers of hundreds of
+/// nodes take at most about a tenth of the clients' time.
+const SCANNED_RETRIES_PER_MS: usize = 500;
 
 /// Depth on its own node at which a client stops following a transaction.
 pub(super) const SETTLED_DEPTH: usize = 3;
@@ -259,7 +262,11 @@ impl Client {
             .iter()
             .filter(|&&answer| answer == Answer::Admitted)
             .count();
-        if request.is_retry && !self.is_prepared() && 2 * admitted_count > answers.len() {
+        if request.is_retry
+            && !self.is_prepared()
+            && 2 * admitted_count > answers.len()
+            && now >= self.next_retry_scan_ms
+        {
             self.queue_retries(now);
         }
     }
@@ -292,7 +299,12 @@ impl Client {
             return;
         };
         let should_retry = match attempt.answer {
-            Answer::Admitted | Answer::Unrecorded => return,
+            Answer::Admitted => {
+                return self.nodes[usize::from(attempt.node)]
+                    .admitted_submissions
+                    .push(key);
+            }
+            Answer::Unrecorded => return,
             Answer::Unavailable | Answer::NoResponse => true,
             Answer::Invalid if self.rows[key.row as usize].kind == RowKind::Failing => false,
             // A batcher builds another settlement. A trader only allows for a failover of its order.
@@ -345,19 +357,17 @@ impl Client {
     }
 
     pub(super) fn fail_over(&mut self, node: usize) {
-        let is_waiting_on_node = |key: &&SubmissionKey| {
-            let submission = key.get(&self.rows);
-            let attempt = submission.attempts.last();
-            attempt.is_some_and(|attempt| {
-                usize::from(attempt.node) == node && attempt.answer == Answer::Admitted
-            }) && self.get_reported_depth(submission).is_none()
-        };
-        let keys: Vec<_> = self
-            .open_transactions
-            .keys()
-            .filter(is_waiting_on_node)
-            .copied()
-            .collect();
+        let mut keys = std::mem::take(&mut self.nodes[node].admitted_submissions);
+        keys.retain(|key| {
+            self.open_transactions.contains_key(key)
+                && key.get(&self.rows).attempts.last().is_some_and(|attempt| {
+                    usize::from(attempt.node) == node && attempt.answer == Answer::Admitted
+                })
+        });
+        keys.sort_unstable();
+        keys.dedup();
+        self.nodes[node].admitted_submissions = keys.clone();
+        keys.retain(|key| self.get_reported_depth(key.get(&self.rows)).is_none());
         self.retry_queue.extend(&keys);
         if !keys.is_empty() {
             self.nodes[node].interrupted_submissions = keys;
@@ -369,6 +379,8 @@ impl Client {
         if self.drain.has_stopped_submissions {
             return;
         }
+        self.next_retry_scan_ms =
+            now + (self.retry_queue.len() / SCANNED_RETRIES_PER_MS) as RunTime;
         let mut substitutes = BTreeMap::new();
         let mut batches: BTreeMap<usize, SubmitRequest> = BTreeMap::new();
         let mut retry_queue = std::mem::take(&mut self.retry_queue);

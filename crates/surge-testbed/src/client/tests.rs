@@ -891,3 +891,40 @@ fn inclusion_is_withdrawn_only_if_its_own_node_reports_the_row_pending_again() {
     let report = Report::new(&fixture.plan, &record, Vec::new());
     assert_eq!(report.load.withdrawn_inclusion_fraction, Some(0.25));
 }
+
+#[test]
+fn drain_stalls_only_once_the_awaited_nodes_make_no_progress() {
+    let mut fixture = Fixture::new();
+    fixture.submit_row(0, Answer::Admitted);
+    let block = fixture.add_block(&[0, 1, 2], 1, &[0]);
+    let wait_for_stall = |fixture: &mut Fixture, duration_ms: RunTime| {
+        for _ in 0..duration_ms / 1_000 {
+            fixture.advance_time(1_000);
+        }
+        let (client, now) = (&fixture.client, fixture.now);
+        assert!(!client.is_drained(now));
+        (
+            client.get_progress(now).drain_wait.unwrap().to_string(),
+            client.has_drain_stalled(now),
+        )
+    };
+    let timeout_ms = status::STALL_TIMEOUT_MS;
+    assert_eq!(
+        wait_for_stall(&mut fixture, timeout_ms + 20_000),
+        ("the confirmation of height 1".into(), false)
+    );
+    (0..3).for_each(|node| fixture.send_event(node, NodeEventKind::Confirmation(block)));
+    for block_count in [9, 8] {
+        fixture.client.handle_backfill(1, fixture.now, block_count);
+        assert!(!wait_for_stall(&mut fixture, timeout_ms - 10_000).1);
+    }
+    assert_eq!(
+        wait_for_stall(&mut fixture, 20_000),
+        (
+            "node 1 (1 in all) to store and confirm 8 blocks".into(),
+            true
+        )
+    );
+    fixture.client.handle_backfill(1, fixture.now, 0);
+    assert!(fixture.client.is_drained(fixture.now));
+}

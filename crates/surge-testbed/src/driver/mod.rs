@@ -146,6 +146,11 @@ impl HttpDriver {
         })
     }
 
+    /// Stops the generator and every observer.
+    pub fn into_client(self) -> Client {
+        self.client
+    }
+
     /// Runs the client for about one second.
     pub async fn run_until_tick(&mut self) {
         self.wait_for_tick().await;
@@ -194,9 +199,11 @@ impl HttpDriver {
         }
     }
 
-    /// Whether the whole load was sent and the client has drained.
+    /// Whether the whole load was sent and the client has drained, or waits only for stalled nodes.
     pub fn is_drained(&self) -> bool {
-        self.generator == GeneratorState::Finished && self.client.is_drained(self.clock.now())
+        let now = self.clock.now();
+        self.generator == GeneratorState::Finished
+            && (self.client.is_drained(now) || self.client.has_drain_stalled(now))
     }
 
     /// Asks for the status of every admitted transaction. Call it once the run has drained.

@@ -130,6 +130,20 @@ impl Report {
         report
     }
 
+    /// Writes the files that derive from the report alone, which are small.
+    pub fn write_files(&self, output_directory: &Path) -> Result<()> {
+        let files = [
+            ("report.json", serde_json::to_string_pretty(self)?),
+            ("summary.md", self.format_markdown()),
+            ("report.html", html::render_page(self)?),
+            ("latency.svg", html::render_latency_svg(self)?),
+        ];
+        let write_file = |(name, text)| fs::write(output_directory.join(name), text);
+        fs::create_dir_all(output_directory)
+            .and_then(|()| files.into_iter().try_for_each(write_file))
+            .with_context(|| format!("cannot write the report to {}", output_directory.display()))
+    }
+
     fn compute_min_stake_bound(&self) -> Option<f64> {
         let period_bounds = self
             .periods
@@ -161,28 +175,11 @@ pub fn write_report(
     output_directory: &Path,
 ) -> Result<Report> {
     let report = Report::new(plan, record, violations);
-    let write_files = || -> Result<()> {
-        fs::create_dir_all(output_directory)?;
-        fs::write(
-            output_directory.join("report.json"),
-            serde_json::to_vec_pretty(&report)?,
-        )?;
-        fs::write(
-            output_directory.join("report.html"),
-            html::render_page(&report)?,
-        )?;
-        fs::write(
-            output_directory.join("latency.svg"),
-            html::render_latency_svg(&report)?,
-        )?;
-        fs::write(
-            output_directory.join("summary.md"),
-            report.format_markdown(),
-        )?;
-        metrics::write_metrics(record, &output_directory.join("metrics.csv"))?;
-        transactions::write_transactions(record, &output_directory.join("transactions.csv"))
-    };
-    write_files()
-        .with_context(|| format!("cannot write the report to {}", output_directory.display()))?;
+    report.write_files(output_directory)?;
+    metrics::write_metrics(record, &output_directory.join("metrics.csv"))
+        .and_then(|()| {
+            transactions::write_transactions(record, &output_directory.join("transactions.csv"))
+        })
+        .with_context(|| format!("cannot write the record to {}", output_directory.display()))?;
     Ok(report)
 }
