@@ -73,13 +73,7 @@ fn chain_table_overrides_the_work_budget() {
         );
         NetworkPlan::new(&Scenario::parse(&text, |_| {})?)
     };
-    let limits = create_plan("")
-        .unwrap()
-        .genesis()
-        .parameters
-        .work
-        .clone()
-        .unwrap();
+    let limits = create_plan("").unwrap().genesis().parameters.work.unwrap();
     let expected = surge_consensus::WorkLimits {
         budget_rate_ns_s: 3_000_000_000,
         ..Default::default()

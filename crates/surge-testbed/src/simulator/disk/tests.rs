@@ -287,12 +287,13 @@ fn only_unreferenced_objects_expire() {
 fn pruning_deletes_bundles_below_the_retained_blocks() {
     let mut stores = Stores::new();
     stores.disk = stores.disk.with_pruning(Some(1));
-    let object = Object::Bundle(stores.data.bundles[0].bundle.clone());
-    let key = object.key();
-    stores.write_records([Record::Object {
+    let bundle = Object::Bundle(stores.data.bundles[0].bundle.clone());
+    let key = bundle.key();
+    let objects = [bundle, Object::Manifest(stores.data.manifest.clone())];
+    stores.write_records(objects.map(|object| Record::Object {
         object,
         expiry_slot: 2_000,
-    }]);
+    }));
     let confirm_block = |stores: &mut Stores, block: &Arc<AppliedBlock>| {
         stores.write_records(Record::list_for_applied_block(block));
         stores.write_records([Record::Confirm(block.clone())]);
