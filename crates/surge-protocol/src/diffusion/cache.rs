@@ -54,6 +54,8 @@ pub(super) struct BundleCache {
     frame_expiries: VecDeque<(Timestamp, ShortId)>,
     /// The bundles that arrived after `skip_horizon`, in order of arrival.
     arrivals: VecDeque<(Timestamp, ShortId)>,
+    /// The urgent bundles that neither an EB nor ranking blocks had taken at the last block.
+    urgent_hashes: Vec<BundleHash>,
     /// Producers have skipped the unreferenced bundles that arrived up to this time.
     skip_horizon: Timestamp,
     /// The transactions of recent ranking blocks. Each justifies its part of one skipped bundle.
@@ -79,6 +81,7 @@ impl BundleCache {
             evictions: BTreeMap::new(),
             frame_expiries: VecDeque::new(),
             arrivals: VecDeque::new(),
+            urgent_hashes: Vec::new(),
             skip_horizon: Timestamp::default(),
             body_transactions: HashSet::default(),
             body_transaction_expiries: VecDeque::new(),
@@ -132,6 +135,9 @@ impl BundleCache {
         self.entries.entry(id).or_insert_with(|| {
             self.frame_expiries.push_back((now + SERVICE_RETENTION, id));
             self.arrivals.push_back((now, id));
+            if bundle.bundle.is_urgent() {
+                self.urgent_hashes.push(bundle.bundle.hash());
+            }
             let charge = compute_charge(&bundle);
             let is_prepaid = self.origins.record_arrival(&bundle.bundle, charge);
             self.evictions
@@ -190,21 +196,12 @@ impl BundleCache {
     pub fn credit_bundles(&mut self, manifest: &Manifest) {
         let mut seal_times = Vec::new();
         for hash in manifest.entries().iter().map(|entry| entry.bundle) {
-            self.mark_certified(hash);
-            if let Some(entry) = self.entries.get_mut(&hash.into())
-                && entry.bundle.bundle.hash() == hash
-                && !std::mem::replace(&mut entry.is_credited, true)
+            // Urgent bundles overtake a valid backlog.
+            if let Some(entry) = self.credit_bundle(hash)
+                && !entry.bundle.bundle.is_urgent()
             {
-                let bundle = &entry.bundle.bundle;
-                self.origins.credit_bundle(bundle);
-                // Urgent bundles overtake a valid backlog.
-                if !bundle.is_urgent() {
-                    seal_times.push(
-                        self.config
-                            .get_slot_start(bundle.slot())
-                            .min(entry.arrived_at),
-                    );
-                }
+                let (slot, arrived_at) = (entry.bundle.bundle.slot(), entry.arrived_at);
+                seal_times.push(self.config.get_slot_start(slot).min(arrived_at));
             }
         }
         seal_times.sort_unstable();
@@ -213,6 +210,19 @@ impl BundleCache {
         }
     }
 
+    /// Returns the entry of the bundle `hash`, unless it is not cached or was credited before.
+    fn credit_bundle(&mut self, hash: BundleHash) -> Option<&Entry> {
+        self.mark_certified(hash);
+        let entry = self.entries.get_mut(&hash.into())?;
+        if entry.bundle.bundle.hash() != hash || std::mem::replace(&mut entry.is_credited, true) {
+            return None;
+        }
+        self.origins.credit_bundle(&entry.bundle.bundle);
+        Some(entry)
+    }
+
+    /// Records the transactions of a block. No EB will reference an urgent bundle that blocks have
+    /// carried whole, so it counts as certified.
     pub fn record_body_transactions(
         &mut self,
         now: Timestamp,
@@ -222,6 +232,23 @@ impl BundleCache {
             self.body_transactions.insert(id);
             self.body_transaction_expiries
                 .push_back((now + self.known_id_retention, id));
+        }
+        for hash in std::mem::take(&mut self.urgent_hashes) {
+            let Some(entry) =
+                (self.entries.get(&hash.into())).filter(|entry| entry.is_unreferenced)
+            else {
+                continue;
+            };
+            let ids = (entry.bundle.transactions.iter()).map(|transaction| transaction.id());
+            if ids.clone().all(|id| self.body_transactions.contains(&id)) {
+                for id in ids {
+                    self.body_transactions.remove(&id);
+                }
+                self.reference_bundle(now, hash);
+                self.credit_bundle(hash);
+            } else {
+                self.urgent_hashes.push(hash);
+            }
         }
     }
 

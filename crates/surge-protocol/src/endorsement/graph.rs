@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, iter, sync::Arc, time::Duration};
 
 use surge_consensus::{
     Anchor, Announcement, AnnouncementId, AppliedBlock, Certificate, ChainConfig, ChainRule,
-    CommittedEb, EbData, FollowUp, Header, Timestamp, Timing, ValidatedEb, check_eb_order,
+    CommittedEb, EbData, FollowUp, Header, Manifest, Timestamp, Timing, ValidatedEb,
+    check_eb_order,
 };
 use surge_ledger::{Coin, Slot};
 
@@ -44,6 +45,8 @@ pub(super) struct PendingEb {
     pub time: Timestamp,
     /// `None` for the announcement in the anchor's header.
     pub follow_up: Option<FollowUp>,
+    /// `None` until it arrives, and once the EB's data is no longer demanded.
+    pub manifest: Option<Manifest>,
     pub validation: Validation,
     /// The job of the newest [`Validation::Running`].
     pub validation_job: JobId,
@@ -94,6 +97,7 @@ impl PendingEb {
             slot,
             time,
             follow_up,
+            manifest: None,
             validation: Validation::Waiting,
             validation_job: JobId::default(),
             data_ticket: None,

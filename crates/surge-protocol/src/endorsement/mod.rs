@@ -33,7 +33,7 @@ use surge_ledger::{Coin, PoolId, WriteSetSegment};
 
 pub(crate) use self::{
     budget::collect_bundles,
-    plan::{AnnouncementPlan, BlockPlan},
+    plan::{AnnouncementPlan, BlockPlan, BodyPlan},
 };
 use self::{
     equivocation::EquivocationDetector,

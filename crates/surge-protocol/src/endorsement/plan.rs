@@ -43,9 +43,19 @@ pub(crate) struct AnnouncementPlan {
 pub(crate) struct BlockPlan {
     pub commits: Vec<(EbCommit, Arc<ValidatedEb>)>,
     pub eb_tip: Option<AnnouncementId>,
-    /// `None` if an EB up to `eb_tip` is not validated yet. The block then carries no
-    /// transaction and no announcement, because either might conflict with that EB.
+    /// `None` if the content of an EB up to `eb_tip` is unknown. The block then carries no
+    /// transaction, because that might conflict with the EB.
+    pub body: Option<BodyPlan>,
+    /// `None` if an EB up to `eb_tip` is not validated yet.
     pub announcement: Option<AnnouncementPlan>,
+}
+
+/// The uncommitted EBs that a block's own transactions must leave committable.
+#[derive(Clone, Debug)]
+pub(crate) struct BodyPlan {
+    pub pending: Vec<(AnnouncementId, Arc<ValidatedEb>)>,
+    /// The EBs that follow `pending` and are not validated yet. `None` if the manifest has not arrived.
+    pub awaited: Vec<Option<Manifest>>,
 }
 
 impl BlockPlan {
@@ -89,12 +99,34 @@ impl Endorsement {
         if self.config.chain_rule == ChainRule::Cip164 {
             branch.truncate(commits.len());
         }
-        let awaited = self.find_awaited_tip(now, parameters, slot);
+        let awaited = self.select_awaited(now, parameters, slot);
+        let announcement = self.plan_announcement(parameters, slot, &branch, commits.len());
+        let body = announcement.as_ref().and_then(|plan| {
+            let manifests = awaited.iter().map(|entry| entry.manifest.clone());
+            Some(BodyPlan {
+                pending: plan.pending.clone(),
+                awaited: match crate::get_design("AWAITED") {
+                    "empty" if !awaited.is_empty() => return None,
+                    "blind" => manifests.filter(Option::is_some).collect(),
+                    "manifest" if awaited.iter().any(|entry| entry.manifest.is_none()) => {
+                        return None;
+                    }
+                    _ => manifests.collect(),
+                },
+            })
+        });
+        tracing::debug!(
+            slot,
+            pending_count = branch.len() - commits.len(),
+            awaited_count = awaited.len(),
+            is_branch_validated = announcement.is_some(),
+            may_carry_transactions = body.is_some(),
+            "planned a block"
+        );
         BlockPlan {
-            eb_tip: awaited.or(self.get_branch_end(&branch)),
-            announcement: self
-                .plan_announcement(parameters, slot, &branch, commits.len())
-                .filter(|_| awaited.is_none()),
+            eb_tip: (awaited.last().map(|entry| entry.id)).or(self.get_branch_end(&branch)),
+            body,
+            announcement: announcement.filter(|_| awaited.is_empty()),
             commits: commits.into_iter().zip(validated).collect(),
         }
     }
@@ -110,7 +142,7 @@ impl Endorsement {
     ) -> Option<AnnouncementPlan> {
         let branch = self.select_branch(now, slot);
         let live_end = self.graph.find_live_end(self.view.tip());
-        if self.find_awaited_end(now, slot, &branch).is_some()
+        if !self.collect_unvalidated(now, slot, &branch).is_empty()
             || !live_end.accepts_announcement(index, self.get_branch_end(&branch))
         {
             return None;
@@ -119,19 +151,20 @@ impl Endorsement {
             .filter(|plan| plan.is_due)
     }
 
-    /// Returns the unvalidated EB that a block at `slot` names as its `eb_tip`. Such a block has no
-    /// transactions, so it waits for an EB only while the lane reaches quorums. It bypasses an EB
-    /// that is younger than one follow-up interval, because its own EB then replaces that one sooner
-    /// than a follow-up could extend it.
+    /// Returns the unvalidated EBs that a block at `slot` builds on. Such a block has no
+    /// announcement, so it waits for an EB only while the lane reaches quorums. It bypasses an EB
+    /// that is younger than one follow-up interval if that is the oldest, because its own EB then
+    /// replaces it sooner than a follow-up could extend it, or if its manifest is missing, because
+    /// the block could then carry no transaction.
     ///
     /// With deferred execution it does not bypass an EB that lacks only CPU time: every node would
     /// validate the same transactions again, in a larger EB that is still more likely to be bypassed.
-    fn find_awaited_tip(
+    fn select_awaited(
         &self,
         now: Timestamp,
         parameters: &Parameters,
         slot: Slot,
-    ) -> Option<AnnouncementId> {
+    ) -> Vec<&PendingEb> {
         let branch = self.select_branch(now, slot);
         // With deferred execution, a branch often has no certified EB, because each is committed at once.
         let expects_quorum =
@@ -141,38 +174,47 @@ impl Endorsement {
         let is_lane_working = expects_quorum && has_recent_certificate
             || self.config.chain_rule == ChainRule::Pipelined
                 && branch.iter().any(|entry| entry.certificate.is_some());
-        let oldest = self
-            .graph
-            .entries
-            .get(self.live_branch.get(branch.len())?)?;
-        let is_replaceable = self.validation_window.is_none()
-            && slot < oldest.slot + self.config.get_follow_up_slots(parameters);
-        let is_validating = matches!(oldest.validation, Validation::Running { .. });
-        self.find_awaited_end(now, slot, &branch)
-            .filter(|_| is_lane_working && !is_replaceable || expects_quorum && is_validating)
+        let is_replaceable = |entry: &PendingEb| {
+            self.validation_window.is_none()
+                && slot < entry.slot + self.config.get_follow_up_slots(parameters)
+        };
+        let mut awaited = self.collect_unvalidated(now, slot, &branch);
+        let is_worth_waiting = awaited.first().is_some_and(|oldest| {
+            let is_validating = matches!(oldest.validation, Validation::Running { .. });
+            is_lane_working && !is_replaceable(oldest) || expects_quorum && is_validating
+        });
+        let design = crate::get_design("AWAITED");
+        let is_awaited = |entry: &&&PendingEb| {
+            is_worth_waiting
+                && (design != "bypass" || self.validation_window.is_some())
+                && (entry.manifest.is_some() || !is_replaceable(entry) || design != "manifest")
+        };
+        awaited.truncate(awaited.iter().take_while(is_awaited).count());
+        awaited
     }
 
-    /// Returns the last of the live EBs that extend `branch` and are too new to be validated.
-    fn find_awaited_end(
+    /// Returns the live EBs that extend `branch` and are too new to be validated.
+    fn collect_unvalidated(
         &self,
         now: Timestamp,
         slot: Slot,
         branch: &[&PendingEb],
-    ) -> Option<AnnouncementId> {
+    ) -> Vec<&PendingEb> {
         let ids: Vec<_> = branch.iter().map(|entry| entry.id).collect();
-        (self.live_branch.strip_prefix(ids.as_slice())?.iter())
-            .map_while(|id| self.graph.entries.get(id))
-            .take_while(|entry| {
-                let is_expected = match self.validation_window {
-                    None => {
-                        !entry.is_speculative && now < entry.time + self.limits.validation_timeout
-                    }
-                    Some(_) => now < entry.time + 2 * self.limits.validation_timeout,
-                };
-                entry.slot <= slot && is_expected && self.may_reach_quorum(now, entry)
-            })
-            .last()
-            .map(|entry| entry.id)
+        (self
+            .live_branch
+            .strip_prefix(ids.as_slice())
+            .into_iter()
+            .flatten())
+        .map_while(|id| self.graph.entries.get(id))
+        .take_while(|entry| {
+            let is_expected = match self.validation_window {
+                None => !entry.is_speculative && now < entry.time + self.limits.validation_timeout,
+                Some(_) => now < entry.time + 2 * self.limits.validation_timeout,
+            };
+            entry.slot <= slot && is_expected && self.may_reach_quorum(now, entry)
+        })
+        .collect()
     }
 
     fn may_reach_quorum(&self, now: Timestamp, entry: &PendingEb) -> bool {

@@ -123,8 +123,9 @@ impl Endorsement {
             }
         }
         for entry in self.graph.entries.values_mut() {
-            entry.is_speculative =
-                diffusion.is_speculative(effects, &entry.announcement.proposal.eb);
+            let eb = &entry.announcement.proposal.eb;
+            entry.is_speculative = diffusion.is_speculative(effects, eb);
+            entry.manifest = diffusion.get_manifest(eb).cloned();
         }
         demand.sort_by_key(|item| (item.priority, item.slot));
         demand

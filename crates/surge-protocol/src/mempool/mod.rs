@@ -529,6 +529,9 @@ impl Mempool {
             is_load_low: self.traffic.fits_bodies(self.flow.limits(), false),
             is_lane_active: self.pool.is_lane_active(&self.views),
             is_lane_stalled: self.pool.is_lane_stalled(),
+            last_certificate_time: self.pool.last_certificate_time(),
+            tip_slot: self.views.chain.tip().slot,
+            awaited_inputs: Default::default(),
             reserved_inputs: Default::default(),
             read_count: 0.into(),
         }

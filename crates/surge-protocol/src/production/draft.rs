@@ -10,7 +10,7 @@ use surge_ledger::{Lane, LedgerState, Slot, Work};
 
 use crate::{
     BranchView,
-    endorsement::{AnnouncementPlan, BlockPlan, collect_bundles},
+    endorsement::{AnnouncementPlan, BlockPlan, BodyPlan, collect_bundles},
     mempool::MempoolSnapshot,
 };
 
@@ -71,9 +71,9 @@ impl Drafter {
             ledger.assume_diff(&eb.diff)
         });
         let (mut body, mut body_bundles) = (plan.create_body(), Vec::new());
-        let announced = plan.announcement.and_then(|announcement| {
-            let ledger = self.fill_body(&mut body, &mut body_bundles, ledger, &announcement);
-            may_announce.then(|| self.propose_endorser_block(&ledger, announcement))?
+        let announced = plan.body.and_then(|body_plan| {
+            let ledger = self.fill_body(&mut body, &mut body_bundles, ledger, body_plan)?;
+            self.propose_endorser_block(&ledger, plan.announcement.filter(|_| may_announce)?)
         });
         self.assemble_block(plan.eb_tip, body, body_bundles, announced, leader_proof)
     }
@@ -121,13 +121,14 @@ impl Drafter {
     }
 
     /// Adds transactions to `body` and their bundles to `bundles`, and returns `ledger` after them.
+    /// Returns `None` if they conflict with a pending EB, which no announcement may then extend.
     fn fill_body(
         &self,
         body: &mut BlockBody,
         bundles: &mut Vec<Bundle>,
         ledger: LedgerState,
-        plan: &AnnouncementPlan,
-    ) -> LedgerState {
+        plan: BodyPlan,
+    ) -> Option<LedgerState> {
         let Self {
             config,
             context,
@@ -135,15 +136,17 @@ impl Drafter {
             ..
         } = self;
         if config.chain_rule == ChainRule::Cip164 && !body.commits().is_empty() {
-            return ledger;
+            return Some(ledger);
         }
         let max_bytes = BlockBody::compute_transaction_capacity(
             body.commits(),
             context.parameters.max_body_bytes,
         );
-        let pending = BranchView::new(&ledger, plan.pending.clone());
-        let mut transactions = self
-            .mempool
+        let pending = BranchView::new(&ledger, plan.pending);
+        let mut transactions =
+            (self
+                .mempool
+                .await_endorser_blocks(config, context, *slot, &pending, &plan.awaited))
             .select_body(config, context, *slot, &ledger, &pending, max_bytes);
         let begin_batch = || {
             let batch_context = config.create_batch_context(
@@ -174,7 +177,9 @@ impl Drafter {
             .map(|transaction| transaction.bytes().clone())
             .collect();
         *body = BlockBody::new(body.commits().to_vec(), encodings);
-        batch.finish().0
+        let (ledger, diff) = batch.finish();
+        let mut pending_ebs = pending.endorser_blocks.iter();
+        (!pending_ebs.any(|(_, eb)| eb.diff.is_invalidated_by(&diff))).then_some(ledger)
     }
 
     fn propose_endorser_block(

@@ -123,12 +123,13 @@ impl Producer {
         let body_count = (context.parameters.max_body_bytes / SMALL_TRANSACTION_BYTES) as usize;
         let drafter = self.create_drafter(effects, sources, context, slot, deadline);
         task.draft = Some(drafter.draft_commits(&plan, leader_proof.clone()));
-        let Some(announcement) = &plan.announcement else {
+        if plan.body.is_none() {
             return Some(task);
-        };
+        }
+        let is_due = plan.announcement.as_ref().is_some_and(|plan| plan.is_due);
         let stages = [(false, (JobPriority::Block, body_count))]
             .into_iter()
-            .chain((announcement.is_due && !self.announces_early).then_some((true, EB_SELECTION)));
+            .chain((is_due && !self.announces_early).then_some((true, EB_SELECTION)));
         for (may_announce, selection) in stages {
             let (plan, leader_proof) = (plan.clone(), leader_proof.clone());
             task.spawn_job(effects, drafter.clone(), selection, move |drafter| {

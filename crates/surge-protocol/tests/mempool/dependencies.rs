@@ -68,7 +68,10 @@ fn candidates_with_missing_parents_are_not_read_until_a_parent_is_selected() {
     node.receive_transactions(std::slice::from_ref(&parent));
     let expected_ids = [payment.id(), parent.id(), create_orphan(7).id()];
     assert_eq!(node.select_all(), expected_ids);
-    assert_eq!(node.select_body(40_000), expected_ids);
+    assert_eq!(
+        node.select_body(40_000),
+        [1, 2, 0].map(|index| expected_ids[index])
+    );
     node.add_body(&[&parent]);
     assert_eq!(node.select_all(), [create_orphan(7).id(), payment.id()]);
 }

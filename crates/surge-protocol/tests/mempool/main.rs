@@ -24,3 +24,4 @@ mod selection;
 mod settlement;
 mod stake;
 mod upgrade;
+mod urgent_path;

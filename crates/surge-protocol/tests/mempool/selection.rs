@@ -258,7 +258,7 @@ fn a_body_carries_the_expired_bundles_of_a_skipped_eb() {
 }
 
 /// Returns a node whose pool has more payments than ranking blocks can carry, and those payments.
-fn create_node_in_surge(network: &TestNetwork) -> (TestNode, Vec<TransactionId>) {
+pub fn create_node_in_surge(network: &TestNetwork) -> (TestNode, Vec<TransactionId>) {
     let (mut node, payments) = (TestNode::new(network), create_payments(network, 100..700));
     node.reserves_for_bodies = true;
     node.receive_transactions(&payments);
@@ -282,12 +282,11 @@ fn a_body_leaves_a_surge_to_ebs_while_a_certificate_is_recent_although_none_is_p
 #[test]
 fn an_eb_omits_an_urgent_transaction_for_the_next_body_and_its_cheaper_conflict() {
     let network = create_network();
-    let (mut node, mut expected_ids) = create_node_in_surge(&network);
+    let (mut node, expected_ids) = create_node_in_surge(&network);
     let (liquidation, parent) = (create_bid(&network, 0, 1_000), network.create_payment(1));
     let (reference, output) = parent.iter_outputs().last().unwrap();
     let builder = TransactionBuilder::new().add_input(reference, &output.to_output());
     let urgent_child = network.sign_transaction(builder.set_fee_percent(1_000));
-    expected_ids.extend([parent.id(), urgent_child.id()]);
     node.receive_transactions(&[
         network.create_payment(0),
         liquidation.clone(),
@@ -388,13 +387,13 @@ fn an_eb_of_a_stalled_lane_leaves_the_highest_fees_to_bodies() {
 
 /// Only the certificate of an EB ends the stall.
 #[test]
-fn an_eb_of_a_stalled_lane_takes_a_chain_that_exceeds_three_bodies() {
+fn an_eb_of_a_stalled_lane_takes_a_chain_that_exceeds_its_reserve() {
     let network = create_network();
     let mut node = create_node_with_stalled_lane(&network);
     let chain = std::iter::successors(Some(network.create_payment(0)), |parent| {
         Some(network.create_child(parent))
     });
-    let chain = Vec::from_iter(chain.take(900));
+    let chain = Vec::from_iter(chain.take(1_500));
     node.receive_transactions(&chain);
     assert_eq!(node.select_all(), collect_ids(&chain));
 }

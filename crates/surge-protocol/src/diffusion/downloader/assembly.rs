@@ -169,6 +169,15 @@ impl Downloader {
             {
                 self.finish_assembly(&eb, EbStatus::Invalid(reason));
             }
+            self.events.push_back(DiffusionEvent::Progress);
+        }
+    }
+
+    pub fn get_manifest(&self, eb: &EbReference) -> Option<&Manifest> {
+        match &self.assemblies.get(eb)?.state {
+            AssemblyState::Collecting(collection) => Some(&collection.manifest),
+            AssemblyState::Finished(EbStatus::Complete { data, .. }) => Some(&data.manifest),
+            _ => None,
         }
     }
 

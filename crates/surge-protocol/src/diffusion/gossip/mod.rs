@@ -9,16 +9,23 @@ use surge_consensus::{Bundle, Timestamp};
 
 use self::{offers::OfferTable, publishing::Publisher};
 use super::{BundleOffer, DiffusionMessage, MAINTENANCE_INTERVAL, cache::BundleCache};
-use crate::requests::{Mesh, Peer, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler};
-use crate::{Effects, Priority, TICK_INTERVAL, peers::MAX_PEERS};
+use crate::requests::{
+    Mesh, Peer, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler, create_allowance,
+};
+use crate::{Effects, Priority, TICK_INTERVAL, peers::MAX_PEERS, token_bucket::TokenBucket};
 
 /// The least queue delay that a gateway advertises, so that its peers ask others first.
 const GATEWAY_QUEUE_DELAY: Duration = Duration::from_secs(1);
+
+/// Share of the link, and its burst in seconds, for urgent bundles. It covers what ranking blocks carry.
+const URGENT_LINK_SHARE: (u64, u64) = (16, 1);
 
 #[derive(Debug)]
 pub(super) struct BundleGossip {
     pub offers: OfferTable,
     pub publisher: Publisher,
+    /// Limits the urgent bundles that are requested ahead of the data of EBs.
+    urgent_allowance: TokenBucket,
     /// A gateway reserves its uplink for its own bundles, and offers no others.
     pub is_gateway: bool,
     /// A node that catches up receives the effect of new bundles as write sets, and can use no other.
@@ -30,6 +37,7 @@ impl BundleGossip {
         Self {
             offers: OfferTable::new(),
             publisher: Publisher::new(link_bytes_per_s),
+            urgent_allowance: create_allowance(link_bytes_per_s, URGENT_LINK_SHARE),
             is_gateway: false,
             is_catching_up: false,
         }
@@ -80,6 +88,26 @@ impl BundleGossip {
         mesh[peer]
             .unsent_offers
             .retain(|unsent| known_ids.binary_search(&unsent.id()).is_err());
+    }
+
+    /// Requests urgent bundles within their allowance. EBs leave them to ranking blocks, so they would
+    /// otherwise get only what EBs leave of the downlink.
+    pub fn request_urgent_bundles(
+        &mut self,
+        now: Timestamp,
+        scheduler: &mut RequestScheduler,
+        cache: &BundleCache,
+    ) {
+        for (offer, holders) in self.offers.list_urgent(&cache.origins) {
+            if !self.urgent_allowance.has_tokens(now) || !scheduler.downlink.has_tokens(now) {
+                return;
+            }
+            let key = RequestKey::Bundle(offer.id());
+            if let Some(peer) = scheduler.select_peer(now, key, Priority::Uncertified, holders) {
+                self.urgent_allowance.take(now, offer.size());
+                request_bundle(now, scheduler, offer, peer);
+            }
+        }
     }
 
     /// Requests regular bundles from all peers first. Otherwise a near peer that has only spam left
@@ -163,10 +191,22 @@ fn request_candidates(
             peers.remove(peer);
             continue;
         };
-        let (key, bytes) = (RequestKey::Bundle(offer.id()), offer.size());
-        scheduler.insert_request(now, Request::new(key, peer, bytes, priority, None));
-        scheduler.mesh[peer].unsent_requests.push(offer.id());
+        request_bundle(now, scheduler, offer, peer);
     }
+}
+
+fn request_bundle(
+    now: Timestamp,
+    scheduler: &mut RequestScheduler,
+    offer: BundleOffer,
+    peer: PeerIndex,
+) {
+    let (key, bytes) = (RequestKey::Bundle(offer.id()), offer.size());
+    scheduler.insert_request(
+        now,
+        Request::new(key, peer, bytes, Priority::Unreferenced, None),
+    );
+    scheduler.mesh[peer].unsent_requests.push(offer.id());
 }
 
 /// Offers `bundle` to every peer but its `holders`, with the next inventory.

@@ -7,6 +7,7 @@ mod network;
 mod outlines;
 mod sharing;
 mod timeouts;
+mod urgent;
 mod waste;
 
 use super::{ChunkMessage, DiffusionMessage};

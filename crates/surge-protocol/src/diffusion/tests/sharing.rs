@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use surge_consensus::{Bundle, VerifiedBundle, testing::select_bundles};
+use surge_consensus::{Bundle, EbData, VerifiedBundle, testing::select_bundles};
 
 use super::network::{LINK_BYTES_PER_S, Network};
 use crate::{
@@ -11,12 +11,11 @@ use crate::{
     limits::DiffusionLimits,
 };
 
-fn create_demand(bundle: &Arc<VerifiedBundle>, priority: Priority) -> Demand {
-    let eb = select_bundles(vec![bundle.clone()]).get_reference();
+pub fn create_demand(data: &EbData, priority: Priority) -> Demand {
     Demand {
         endorser_blocks: vec![EbDemand {
-            eb,
-            slot: bundle.bundle.slot(),
+            eb: data.get_reference(),
+            slot: 0,
             priority,
         }],
         ..Demand::default()
@@ -137,7 +136,7 @@ fn offer_of_an_unregistered_origin_serves_an_eb_that_needs_the_bundle() {
     });
     let data = select_bundles(vec![verified.clone()]);
     network.nodes[0].publish_endorser_block(&data);
-    network.nodes[1].set_demand(create_demand(&verified, Priority::Uncertified));
+    network.nodes[1].set_demand(create_demand(&data, Priority::Uncertified));
     network.run_for_ms(300);
     assert!(network.nodes[1].has_endorser_block(&data));
 }
@@ -234,7 +233,7 @@ fn eb_may_lack_the_download_backlog_without_losing_its_priority() {
     node.effects.limits.endorsement.max_unseen_bytes = 0;
     let manifest = crate::Object::Manifest(data.manifest.clone());
     (node.diffusion.downloader.chunks).insert_own_object(node.effects.now, manifest, None);
-    node.set_demand(create_demand(&unseen, Priority::Uncertified));
+    node.set_demand(create_demand(&data, Priority::Uncertified));
     let size = u64::from(unseen.bundle.size());
     for (backlog_bytes, is_speculative) in [(size - 1, true), (size, false)] {
         node.diffusion.downloader.backlog_bytes = backlog_bytes;

@@ -170,6 +170,23 @@ fn block_waits_for_an_eb_whose_validation_is_running() {
 }
 
 #[test]
+fn block_that_waits_for_an_eb_carries_transactions_but_no_announcement() {
+    let mut fixture = Fixture::new();
+    let parent = fixture.announce_eb(None);
+    fixture.certify_eb(parent);
+    let result = fixture.start_validation(parent);
+    fixture.finish_validation(result);
+    let child = fixture.announce_eb(Some(parent));
+    let config = &fixture.network.config;
+    let now = fixture.effects.now + Duration::from_millis(500);
+    let plan =
+        (fixture.endorsement).plan_block(now, &config.initial_parameters, config.get_slot(now));
+    assert_eq!(plan.eb_tip, Some(child));
+    assert!(plan.announcement.is_none());
+    assert_eq!(plan.body.map(|body| body.awaited.len()), Some(1));
+}
+
+#[test]
 fn quorum_is_lost_from_a_failed_vote_until_a_newer_certificate() {
     let mut fixture = Fixture::new();
     let [first, second] = [None, None].map(|eb_tip| fixture.announce_eb(eb_tip));

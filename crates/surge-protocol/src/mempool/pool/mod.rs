@@ -390,6 +390,10 @@ impl BundlePool {
         (self.is_lane_stalled, self.last_certificate_time) = (false, now);
     }
 
+    pub fn last_certificate_time(&self) -> Timestamp {
+        self.last_certificate_time
+    }
+
     /// Returns whether EBs carry the load. A block often commits or bypasses all the pending ones.
     pub fn is_lane_active(&self, views: &Views) -> bool {
         let tip_time = self.config.get_slot_start(views.chain.tip().slot);

@@ -1,4 +1,4 @@
-//! Chooses a ranking block's own transactions, and those that an EB leaves to ranking blocks.
+//! Chooses a ranking block's own transactions.
 
 use std::{
     cmp::Reverse,
@@ -6,12 +6,11 @@ use std::{
     sync::Arc,
 };
 
-use foldhash::HashSet;
-use surge_consensus::{ChainConfig, ChainRule, EpochContext, TRANSACTION_FRAMING_BYTES};
-use surge_ledger::{Lane, LedgerParameters, LedgerState, Slot, TransactionId, VerifiedTransaction};
+use surge_consensus::{ChainConfig, EpochContext, TRANSACTION_FRAMING_BYTES};
+use surge_ledger::{Lane, LedgerParameters, LedgerState, Slot, VerifiedTransaction};
 
 use super::{
-    BACKLOG_BLOCK_COUNT, Candidate, MempoolSnapshot, begin_batch,
+    Candidate, MempoolSnapshot, begin_batch,
     packages::{Package, collect_packages},
     selector::{Position, Selector},
 };
@@ -28,11 +27,12 @@ use crate::{
 const BODY_SHARE_DIVISOR: u64 = 6;
 
 /// A selected transaction with its fee level.
-type Ranked<'a> = (&'a Arc<VerifiedTransaction>, FeeLevel);
+pub(super) type Ranked = (Position, FeeLevel);
 
 impl MempoolSnapshot {
-    /// Returns transactions that are valid in order on `ledger` and leave `pending` committable.
-    /// With their framing, they take at most `max_bytes`.
+    /// Returns transactions that are valid in order on `ledger`. With their framing, they take at
+    /// most `max_bytes`. They leave `pending` committable, unless that is overdue and holds nearly
+    /// the whole backlog.
     pub fn select_body(
         &self,
         config: &ChainConfig,
@@ -43,13 +43,10 @@ impl MempoolSnapshot {
         max_bytes: u64,
     ) -> Vec<Arc<VerifiedTransaction>> {
         let candidates = self.collect_unselected(pending);
-        let mut batch = begin_batch(config, context, ledger, slot, Lane::Ranking);
-        let max_body_work = context.parameters.get_work_limits().max_body_ns;
-        batch.set_work_limit(max_body_work);
-        batch.limit_transaction_work(max_body_work);
-        let selector = Selector::new(self, &candidates, batch);
-        let mut builder = BodyBuilder::new(selector, context, pending, max_bytes);
-        if self.is_lane_needed(pending) && !self.is_lane_stalled {
+        let selector = self.create_body_selector(config, context, slot, ledger, &candidates, 1);
+        let mut builder = BodyBuilder::new(selector, context, Some(pending), max_bytes);
+        let is_quorum_missing = self.is_quorum_missing(config, slot, pending);
+        if self.is_lane_needed(pending) && !is_quorum_missing {
             let min_ttl = config.get_min_eb_ttl(&context.parameters, slot);
             let overdue_time = config.get_slot_start(slot) - MAX_WAIT;
             let share_bytes = max_bytes / BODY_SHARE_DIVISOR;
@@ -63,120 +60,37 @@ impl MempoolSnapshot {
         } else {
             builder.add_transactions(max_bytes, |_, _| true);
         }
-        let selected = builder.selected.into_iter();
-        selected
-            .map(|(transaction, _)| transaction.clone())
+        // This gives up one branch per outage, because later EBs leave enough to bodies.
+        if is_quorum_missing && !self.is_lane_stalled && builder.used_bytes < max_bytes / 2 {
+            let stalled = Self {
+                is_lane_stalled: true,
+                ..self.clone()
+            };
+            let pending = BranchView::new(ledger, Vec::new());
+            return stalled.select_body(config, context, slot, ledger, &pending, max_bytes);
+        }
+        let positions = builder.selected.iter().map(|(position, _)| *position);
+        positions
+            .map(|position| builder.selector.get_transaction(position).clone())
             .collect()
     }
 
-    /// Returns a snapshot whose EBs omit what the next ranking blocks will carry sooner, and the cheaper
-    /// transactions that conflict with it.
-    pub fn reserve_for_bodies(
-        &self,
+    /// Creates a selector with the work limit of `body_count` bodies.
+    pub(super) fn create_body_selector<'a>(
+        &'a self,
         config: &ChainConfig,
         context: &EpochContext,
         slot: Slot,
-        pending: &BranchView,
-    ) -> Self {
-        let mut snapshot = self.clone();
-        // Under CIP-164, the block that commits an EB has no transactions.
-        if config.chain_rule == ChainRule::Pipelined {
-            let candidates = self.collect_unselected(pending);
-            for (transaction, level) in
-                self.select_reserved(config, context, slot, pending, &candidates)
-            {
-                snapshot.reserved_inputs.extend(
-                    transaction
-                        .inputs()
-                        .iter()
-                        .map(|input| (*input, (level, transaction.id()))),
-                );
-            }
-        }
-        snapshot
-    }
-
-    /// Selects as many transactions as fit the next bodies at a low load or while the lane is stalled,
-    /// and otherwise the urgent ones.
-    fn select_reserved<'a>(
-        &'a self,
-        config: &ChainConfig,
-        context: &'a EpochContext,
-        slot: Slot,
-        pending: &'a BranchView,
+        ledger: &LedgerState,
         candidates: &'a [Candidate],
-    ) -> Vec<Ranked<'a>> {
-        // A body cannot take what a pending EB selects, and without a quorum that EB will fail.
-        let body_count = match self.is_load_low || self.is_lane_stalled {
-            true => BACKLOG_BLOCK_COUNT,
-            false => 1,
-        };
-        let parameters = &context.parameters;
-        let mut batch = begin_batch(config, context, &pending.ledger, slot, Lane::Ranking);
-        let max_body_work = parameters.get_work_limits().max_body_ns;
+        body_count: u64,
+    ) -> Selector<'a> {
+        let mut batch = begin_batch(config, context, ledger, slot, Lane::Ranking);
+        let max_body_work = context.parameters.get_work_limits().max_body_ns;
         batch.set_work_limit(body_count.saturating_mul(max_body_work));
         batch.limit_transaction_work(max_body_work);
-        let max_bytes = body_count * parameters.max_body_bytes;
-        let selector = Selector::new(self, candidates, batch);
-        let mut builder = BodyBuilder::new(selector, context, pending, max_bytes);
-        builder.add_transactions(max_bytes, |_, summary| {
-            summary.has_urgent || self.is_load_low
-        });
-        let mut always_reserved = Vec::new();
-        if self.is_lane_stalled {
-            always_reserved = std::mem::take(&mut builder.selected);
-            builder.add_transactions(max_bytes, |_, _| true);
-        }
-        let mut reserved = std::mem::take(&mut builder.selected);
-        // A chain that starts in a body is confined to bodies, which it can outgrow. It could also
-        // leave nothing for the EB whose certificate ends a stall.
-        if !reserved.is_empty() {
-            let mut chained_ids = collect_backlog_ancestors(&reserved, &builder.selector);
-            if !self.is_load_low && !self.is_lane_stalled {
-                chained_ids.extend(collect_chained_ids(&reserved));
-            }
-            reserved.retain(|(transaction, _)| !chained_ids.contains(&transaction.id()));
-        }
-        // A body can spend what pending EBs read only once later EBs have stopped reading it.
-        let min_ttl = config.get_min_eb_ttl(parameters, slot);
-        builder.may_conflict_with_branch = true;
-        builder.add_transactions(max_bytes, |_, summary| summary.min_ttl < min_ttl);
-        [always_reserved, reserved, builder.selected].concat()
+        Selector::new(self, candidates, batch)
     }
-}
-
-/// Returns ids that include those of `reserved` with a descendant that `selector` has not selected.
-fn collect_backlog_ancestors(reserved: &[Ranked], selector: &Selector) -> HashSet<TransactionId> {
-    let mut ancestor_ids: HashSet<_> = (0..selector.candidates.len())
-        .flat_map(|index| selector.read_ready(index))
-        .take(selector.snapshot.limits.max_eb_transactions)
-        .flat_map(|(_, transaction)| iter_parent_ids(transaction))
-        .collect();
-    for (transaction, _) in reserved.iter().rev() {
-        if ancestor_ids.contains(&transaction.id()) {
-            ancestor_ids.extend(iter_parent_ids(transaction));
-        }
-    }
-    ancestor_ids
-}
-
-fn iter_parent_ids(transaction: &VerifiedTransaction) -> impl Iterator<Item = TransactionId> {
-    transaction
-        .iter_dependencies()
-        .map(|input| input.transaction_id)
-}
-
-/// Returns the ids of the `transactions` that have a parent or a child among them.
-fn collect_chained_ids(transactions: &[Ranked]) -> HashSet<TransactionId> {
-    let ids: HashSet<_> = transactions
-        .iter()
-        .map(|(transaction, _)| transaction.id())
-        .collect();
-    let links = transactions.iter().flat_map(|(child, _)| {
-        let parent_ids = iter_parent_ids(child).filter(|id| ids.contains(id));
-        parent_ids.flat_map(|parent_id| [parent_id, child.id()])
-    });
-    links.collect()
 }
 
 /// An entry of a body's queue. Each step lowers an upper bound on the fee level.
@@ -190,34 +104,30 @@ enum Step {
     SelectPackage,
 }
 
-struct BodyBuilder<'a> {
-    selector: Selector<'a>,
+pub(super) struct BodyBuilder<'a> {
+    pub selector: Selector<'a>,
     parameters: &'a LedgerParameters,
-    pending: &'a BranchView,
+    /// The EBs that must stay committable.
+    pub pending: Option<&'a BranchView>,
     packages: BTreeMap<Position, Package>,
-    may_conflict_with_branch: bool,
     max_bytes: u64,
     used_bytes: u64,
-    selected: Vec<Ranked<'a>>,
+    pub selected: Vec<Ranked>,
 }
 
 impl<'a> BodyBuilder<'a> {
-    fn new(
+    pub fn new(
         selector: Selector<'a>,
         context: &'a EpochContext,
-        pending: &'a BranchView,
+        pending: Option<&'a BranchView>,
         max_bytes: u64,
     ) -> Self {
         Self {
-            packages: match selector.snapshot.is_lane_stalled {
-                true => collect_packages(&selector, &context.parameters.ledger),
-                false => BTreeMap::new(),
-            },
+            packages: collect_packages(&selector, &context.parameters.ledger),
             selector,
             parameters: &context.parameters.ledger,
             pending,
             max_bytes,
-            may_conflict_with_branch: false,
             used_bytes: 0,
             selected: Vec::new(),
         }
@@ -225,7 +135,7 @@ impl<'a> BodyBuilder<'a> {
 
     /// Adds eligible transactions until the body has `target_bytes`: by fee, then those first that no
     /// EB can carry, then by age. It reads a bundle only when that bundle may hold the next one.
-    fn add_transactions(
+    pub fn add_transactions(
         &mut self,
         target_bytes: u64,
         is_eligible: impl Fn(&Candidate, &Summary) -> bool,
@@ -283,8 +193,7 @@ impl<'a> BodyBuilder<'a> {
                 _ if !selector.is_ready(position) => {}
                 _ if self.used_bytes + size > self.max_bytes => selector.oversized_count += 1,
                 Step::ResolveInputs
-                    if !self.may_conflict_with_branch
-                        && conflicts_with_branch(transaction, self.pending) => {}
+                    if conflicts_with_branch(transaction, selector, self.pending) => {}
                 Step::ResolveInputs => {
                     let summary = selector.compute_summary(parameters, transaction);
                     queue.extend(create_entry(summary, position, Step::Select));
@@ -304,7 +213,7 @@ impl<'a> BodyBuilder<'a> {
         if self.selector.try_select(position) {
             let transaction = self.selector.get_transaction(position);
             self.used_bytes += get_framed_size(transaction);
-            self.selected.push((transaction, level));
+            self.selected.push((position, level));
         }
     }
 
@@ -315,18 +224,17 @@ impl<'a> BodyBuilder<'a> {
         };
         let selector = &self.selector;
         positions.retain(|position| {
-            let id = selector.get_transaction(*position).id();
             !self
                 .selected
                 .iter()
-                .any(|(selected, _)| selected.id() == id)
+                .any(|(selected, _)| selected == position)
         });
         let (mut batch, mut used_bytes) = (selector.batch.clone(), self.used_bytes);
         let is_applicable = positions.iter().all(|position| {
             let transaction = selector.get_transaction(*position);
             used_bytes += get_framed_size(transaction);
             used_bytes <= self.max_bytes
-                && !conflicts_with_branch(transaction, self.pending)
+                && !conflicts_with_branch(transaction, selector, self.pending)
                 && batch.apply(transaction).is_ok()
         });
         if is_applicable {
@@ -341,15 +249,23 @@ fn get_framed_size(transaction: &VerifiedTransaction) -> u64 {
     (transaction.size() + TRANSACTION_FRAMING_BYTES) as u64
 }
 
-/// Returns whether `transaction` spends what an EB of `pending` needs, or needs what it creates.
-fn conflicts_with_branch(transaction: &VerifiedTransaction, pending: &BranchView) -> bool {
-    let mut diffs = pending.endorser_blocks.iter().map(|(_, eb)| &eb.diff);
-    diffs.any(|diff| {
-        transaction
-            .inputs()
-            .iter()
-            .any(|input| diff.depends_on(input))
-            || (transaction.iter_dependencies())
-                .any(|input| diff.transaction_ids().contains(&input.transaction_id))
-    })
+/// Returns whether `transaction` spends what an awaited EB or one of `pending` needs, or needs what it creates.
+fn conflicts_with_branch(
+    transaction: &VerifiedTransaction,
+    selector: &Selector,
+    pending: Option<&BranchView>,
+) -> bool {
+    let awaited_inputs = &selector.snapshot.awaited_inputs;
+    let endorser_blocks = pending
+        .into_iter()
+        .flat_map(|pending| &pending.endorser_blocks);
+    (transaction.inputs().iter()).any(|input| awaited_inputs.contains(input))
+        || endorser_blocks.map(|(_, eb)| &eb.diff).any(|diff| {
+            transaction
+                .inputs()
+                .iter()
+                .any(|input| diff.depends_on(input))
+                || (transaction.iter_dependencies())
+                    .any(|input| diff.transaction_ids().contains(&input.transaction_id))
+        })
 }

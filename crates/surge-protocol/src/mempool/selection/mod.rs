@@ -1,16 +1,18 @@
 //! Chooses the transactions of a ranking block or an EB. Runs in a forging job, on a snapshot.
 
+mod awaited;
 mod body;
 mod contests;
 mod endorser_block;
 mod packages;
+mod reserve;
 mod selector;
 mod sources;
 
 use std::{cell::Cell, collections::VecDeque, sync::Arc};
 
-use foldhash::HashMap;
-use surge_consensus::{BundleHash, ChainConfig, EpochContext, ValidatedEb};
+use foldhash::{HashMap, HashSet};
+use surge_consensus::{BundleHash, ChainConfig, EpochContext, Manifest, Timestamp, ValidatedEb};
 use surge_ledger::{Lane, LedgerBatch, LedgerState, OutputReference, Slot, TransactionId};
 
 use self::selector::Selector;
@@ -36,6 +38,10 @@ pub struct MempoolSnapshot {
     pub(super) is_load_low: bool,
     pub(super) is_lane_active: bool,
     pub(super) is_lane_stalled: bool,
+    pub(super) last_certificate_time: Timestamp,
+    pub(super) tip_slot: Slot,
+    /// What the known transactions of unvalidated EBs spend or read.
+    pub(super) awaited_inputs: HashSet<OutputReference>,
     /// The inputs of the transactions that EBs leave to ranking blocks, with their fee levels and ids.
     pub(super) reserved_inputs: HashMap<OutputReference, (FeeLevel, TransactionId)>,
     pub(super) read_count: Cell<usize>,
@@ -74,6 +80,15 @@ impl MempoolSnapshot {
         (count as usize)
             .saturating_sub(selected_count)
             .min(self.limits.max_eb_transactions)
+    }
+
+    /// Returns whether the quorum seems lost: the branch has failed, or is overdue.
+    fn is_quorum_missing(&self, config: &ChainConfig, slot: Slot, pending: &BranchView) -> bool {
+        let is_overdue = pending.endorser_blocks.first().is_some_and(|(_, eb)| {
+            let start_time = (config.get_slot_start(eb.scope.1)).max(self.last_certificate_time);
+            start_time + self.limits.certification_delay * 3 / 4 <= config.get_slot_start(slot)
+        });
+        self.is_lane_stalled || is_overdue && crate::get_design("STALL") != "late"
     }
 
     /// Returns whether EBs carry the load, and that is above the capacity of ranking blocks.
@@ -131,13 +146,8 @@ impl MempoolSnapshot {
             .endorser_blocks
             .iter()
             .filter(|(id, eb)| !is_pending(id) && is_applied(&pending.ledger, eb));
-        let mut selected: HashMap<BundleHash, Mask> = HashMap::default();
-        for entry in committed
-            .chain(&pending.endorser_blocks)
-            .flat_map(|(_, eb)| eb.manifest.entries())
-        {
-            *selected.entry(entry.bundle).or_default() |= get_selection_mask(entry);
-        }
+        let endorser_blocks = committed.chain(&pending.endorser_blocks);
+        let selected = collect_selections(endorser_blocks.map(|(_, eb)| &eb.manifest));
         let unselected = self.candidates.iter().filter_map(|candidate| {
             let unselected = !selected.get(&candidate.bundle.bundle.hash()).unwrap_or(&0);
             let (mask, blocked) = (candidate.mask & unselected, candidate.blocked & unselected);
@@ -149,6 +159,17 @@ impl MempoolSnapshot {
         });
         unselected.collect()
     }
+}
+
+/// Returns the transactions that `manifests` select, by bundle.
+fn collect_selections<'a>(
+    manifests: impl Iterator<Item = &'a Manifest>,
+) -> HashMap<BundleHash, Mask> {
+    let mut selected: HashMap<BundleHash, Mask> = HashMap::default();
+    for entry in manifests.flat_map(Manifest::entries) {
+        *selected.entry(entry.bundle).or_default() |= get_selection_mask(entry);
+    }
+    selected
 }
 
 /// Distinguishes a committed EB from a cut one by a sample of its inputs. A wrong `true` only

@@ -1,4 +1,4 @@
-//! Lets an urgent child pay for its pending ancestors while only ranking blocks carry transactions.
+//! Lets an urgent child pay for its pending ancestors, so that a body takes them along.
 
 use std::collections::BTreeMap;
 
@@ -52,18 +52,20 @@ pub(super) fn collect_packages(
             .filter(|(_, candidate)| candidate.summary.has_urgent))
         .flat_map(iter_positions)
         .take(limits.max_eb_transactions)
-        .filter(|position| fees::is_urgent(parameters, selector.get_transaction(*position), 0)),
+        .filter(|position| fees::is_urgent(parameters, selector.get_transaction(*position), 0))
+        .filter(|position| {
+            let mut inputs = selector.get_transaction(*position).iter_dependencies();
+            inputs.any(|input| selector.batch.get_output(input).is_none())
+        }),
     );
     if urgent_positions.is_empty() {
         return BTreeMap::new();
     }
     let mut search = AncestorSearch {
         selector,
-        positions: (candidates
-            .flat_map(iter_positions)
-            .take(limits.max_eb_transactions))
-        .map(|position| (selector.get_transaction(position).id(), position))
-        .collect(),
+        positions: (candidates.flat_map(iter_positions))
+            .map(|position| (selector.get_transaction(position).id(), position))
+            .collect(),
         remaining_work: limits.max_selection_work / 8,
     };
     let packages = urgent_positions.into_iter().filter_map(|child| {

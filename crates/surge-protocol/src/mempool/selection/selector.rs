@@ -25,6 +25,12 @@ pub(super) struct Position {
     pub transaction_index: usize,
 }
 
+impl Position {
+    pub fn get_transaction(self, candidates: &[Candidate]) -> &Arc<VerifiedTransaction> {
+        &candidates[self.candidate_index].bundle.transactions[self.transaction_index]
+    }
+}
+
 pub(super) struct Selector<'a> {
     pub snapshot: &'a MempoolSnapshot,
     pub candidates: &'a [Candidate],
@@ -70,9 +76,7 @@ impl<'a> Selector<'a> {
     }
 
     pub fn get_transaction(&self, position: Position) -> &'a Arc<VerifiedTransaction> {
-        &self.candidates[position.candidate_index]
-            .bundle
-            .transactions[position.transaction_index]
+        position.get_transaction(self.candidates)
     }
 
     pub fn is_ready(&self, position: Position) -> bool {

@@ -4,5 +4,4 @@ mod original_limits;
 mod peer_reports;
 mod pending_states;
 mod readers;
-mod stalled_lane;
 mod unpaid_fees;

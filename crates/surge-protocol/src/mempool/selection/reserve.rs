@@ -1,0 +1,156 @@
+//! Chooses the transactions that an EB leaves to ranking blocks.
+//!
+//! Any block that could commit an EB could also carry its transactions, so a body is never the
+//! later path for what fits into it.
+
+use std::time::Duration;
+
+use foldhash::HashSet;
+use surge_consensus::{ChainConfig, ChainRule, EpochContext};
+use surge_ledger::{TransactionId, VerifiedTransaction};
+
+use super::{
+    BACKLOG_BLOCK_COUNT, Candidate, MempoolSnapshot, Slot,
+    body::{BodyBuilder, Ranked},
+    selector::Selector,
+};
+use crate::BranchView;
+
+impl MempoolSnapshot {
+    /// Returns a snapshot whose EBs omit what the next ranking blocks will carry sooner, and the cheaper
+    /// transactions that conflict with it.
+    pub fn reserve_for_bodies(
+        &self,
+        config: &ChainConfig,
+        context: &EpochContext,
+        slot: Slot,
+        pending: &BranchView,
+    ) -> Self {
+        let mut snapshot = self.clone();
+        // Under CIP-164, the block that commits an EB has no transactions.
+        if config.chain_rule == ChainRule::Pipelined {
+            let candidates = self.collect_unselected(pending);
+            for (position, level) in
+                self.select_reserved(config, context, slot, pending, &candidates)
+            {
+                let transaction = position.get_transaction(&candidates);
+                snapshot.reserved_inputs.extend(
+                    transaction
+                        .inputs()
+                        .iter()
+                        .map(|input| (*input, (level, transaction.id()))),
+                );
+            }
+        }
+        snapshot
+    }
+
+    /// Selects one body of urgent transactions, or several bodies of any fee while ranking blocks
+    /// carry the whole load or the quorum is missing.
+    pub(super) fn select_reserved<'a>(
+        &'a self,
+        config: &ChainConfig,
+        context: &'a EpochContext,
+        slot: Slot,
+        pending: &'a BranchView,
+        candidates: &'a [Candidate],
+    ) -> Vec<Ranked> {
+        let is_quorum_missing = self.is_quorum_missing(config, slot, pending);
+        let body_count = if is_quorum_missing {
+            // Bodies need enough until this EB fails.
+            let vote_period =
+                Duration::from_millis(config.get_timing(&context.parameters).vote_deadline_ms);
+            (self.limits.body_bytes_per_s * vote_period.as_secs())
+                .div_ceil(context.parameters.max_body_bytes)
+                .max(BACKLOG_BLOCK_COUNT)
+        } else if self.is_load_low {
+            BACKLOG_BLOCK_COUNT
+        } else {
+            1
+        };
+        let ledger = &pending.ledger;
+        let max_bytes = body_count * context.parameters.max_body_bytes;
+        let selector =
+            self.create_body_selector(config, context, slot, ledger, candidates, body_count);
+        // What depends on a pending EB lands in the block that commits that EB.
+        let design = crate::get_design("RESERVE");
+        let mut builder = BodyBuilder::new(
+            selector,
+            context,
+            Some(pending).filter(|_| design == "independent"),
+            max_bytes,
+        );
+        // EBs take over what blocks keep skipping.
+        let skip_time = config.get_slot_start(self.tip_slot) - self.limits.certification_delay;
+        let uses_only_bodies = is_quorum_missing || self.is_load_low;
+        let percent = crate::get_design("RESERVE_PERCENT").parse().unwrap_or(100);
+        let urgent_bytes = if uses_only_bodies {
+            max_bytes
+        } else {
+            max_bytes * percent / 100
+        };
+        builder.add_transactions(urgent_bytes, |candidate, summary| {
+            summary.has_urgent
+                && (uses_only_bodies || skip_time < candidate.arrival_time && design != "none")
+        });
+        let always_reserved_count = builder.selected.len() * usize::from(is_quorum_missing);
+        if uses_only_bodies {
+            builder.add_transactions(max_bytes, |_, _| true);
+        }
+        let mut reserved = builder.selected.split_off(always_reserved_count);
+        // A chain that starts in a body is confined to bodies, which it can outgrow. It could also
+        // leave nothing for the EB whose certificate ends a stall.
+        if !reserved.is_empty() {
+            let mut ancestor_ids = collect_backlog_ancestors(&reserved, &builder.selector);
+            if design == "independent" && !uses_only_bodies {
+                ancestor_ids.extend(collect_chained_ids(&Vec::from_iter(
+                    reserved
+                        .iter()
+                        .map(|(position, _)| &**position.get_transaction(candidates)),
+                )));
+            }
+            reserved.retain(|(position, _)| {
+                !ancestor_ids.contains(&position.get_transaction(candidates).id())
+            });
+        }
+        builder.pending = None;
+        let min_ttl = config.get_min_eb_ttl(&context.parameters, slot);
+        builder.add_transactions(max_bytes, |_, summary| summary.min_ttl < min_ttl);
+        [reserved, builder.selected].concat()
+    }
+}
+
+/// Returns ids that include those of `reserved` with a descendant that `selector` has not selected.
+fn collect_backlog_ancestors(reserved: &[Ranked], selector: &Selector) -> HashSet<TransactionId> {
+    let mut ancestor_ids: HashSet<_> = (0..selector.candidates.len())
+        .flat_map(|index| selector.read_ready(index))
+        .take(selector.snapshot.limits.max_eb_transactions)
+        .flat_map(|(_, transaction)| iter_parent_ids(transaction))
+        .collect();
+    for (position, _) in reserved.iter().rev() {
+        let transaction = selector.get_transaction(*position);
+        if ancestor_ids.contains(&transaction.id()) {
+            ancestor_ids.extend(iter_parent_ids(transaction));
+        }
+    }
+    ancestor_ids
+}
+
+fn iter_parent_ids(transaction: &VerifiedTransaction) -> impl Iterator<Item = TransactionId> {
+    transaction
+        .iter_dependencies()
+        .map(|input| input.transaction_id)
+}
+
+/// Returns the ids of the `transactions` that have a parent or a child among them.
+fn collect_chained_ids(transactions: &[&VerifiedTransaction]) -> HashSet<TransactionId> {
+    let ids: HashSet<_> = transactions
+        .iter()
+        .map(|transaction| transaction.id())
+        .collect();
+    let links = transactions.iter().flat_map(|child| {
+        let parent_ids = iter_parent_ids(child).filter(|id| ids.contains(id));
+        parent_ids.flat_map(|parent_id| [parent_id, child.id()])
+    });
+    links.collect()
+}
