@@ -66,8 +66,3 @@ pub use store::{
 pub use sync::readiness::Readiness;
 pub use view::{BranchView, ChainPoint, ChainView};
 pub use wire_version::{VersionedMessage, WireVersion};
-
-/// Returns the competing design of the urgent path that the environment variable `name` selects.
-fn get_design(name: &str) -> &'static str {
-    std::env::var(name).map_or("", |design| design.leak())
-}

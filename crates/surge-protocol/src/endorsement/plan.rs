@@ -43,8 +43,8 @@ pub(crate) struct AnnouncementPlan {
 pub(crate) struct BlockPlan {
     pub commits: Vec<(EbCommit, Arc<ValidatedEb>)>,
     pub eb_tip: Option<AnnouncementId>,
-    /// `None` if the content of an EB up to `eb_tip` is unknown. The block then carries no
-    /// transaction, because that might conflict with the EB.
+    /// `None` if a certified EB is not validated yet. The block then carries no transaction,
+    /// because a conflict would void that EB.
     pub body: Option<BodyPlan>,
     /// `None` if an EB up to `eb_tip` is not validated yet.
     pub announcement: Option<AnnouncementPlan>,
@@ -101,25 +101,14 @@ impl Endorsement {
         }
         let awaited = self.select_awaited(now, parameters, slot);
         let announcement = self.plan_announcement(parameters, slot, &branch, commits.len());
-        let body = announcement.as_ref().and_then(|plan| {
-            let manifests = awaited.iter().map(|entry| entry.manifest.clone());
-            Some(BodyPlan {
-                pending: plan.pending.clone(),
-                awaited: match crate::get_design("AWAITED") {
-                    "empty" if !awaited.is_empty() => return None,
-                    "blind" => manifests.filter(Option::is_some).collect(),
-                    "manifest" if awaited.iter().any(|entry| entry.manifest.is_none()) => {
-                        return None;
-                    }
-                    _ => manifests.collect(),
-                },
-            })
+        let body = announcement.as_ref().map(|plan| BodyPlan {
+            pending: plan.pending.clone(),
+            awaited: Vec::from_iter(awaited.iter().map(|entry| entry.manifest.clone())),
         });
         tracing::debug!(
             slot,
             pending_count = branch.len() - commits.len(),
             awaited_count = awaited.len(),
-            is_branch_validated = announcement.is_some(),
             may_carry_transactions = body.is_some(),
             "planned a block"
         );
@@ -153,9 +142,8 @@ impl Endorsement {
 
     /// Returns the unvalidated EBs that a block at `slot` builds on. Such a block has no
     /// announcement, so it waits for an EB only while the lane reaches quorums. It bypasses an EB
-    /// that is younger than one follow-up interval if that is the oldest, because its own EB then
-    /// replaces it sooner than a follow-up could extend it, or if its manifest is missing, because
-    /// the block could then carry no transaction.
+    /// that is younger than one follow-up interval, because its own EB then replaces that one sooner
+    /// than a follow-up could extend it.
     ///
     /// With deferred execution it does not bypass an EB that lacks only CPU time: every node would
     /// validate the same transactions again, in a larger EB that is still more likely to be bypassed.
@@ -174,22 +162,14 @@ impl Endorsement {
         let is_lane_working = expects_quorum && has_recent_certificate
             || self.config.chain_rule == ChainRule::Pipelined
                 && branch.iter().any(|entry| entry.certificate.is_some());
-        let is_replaceable = |entry: &PendingEb| {
-            self.validation_window.is_none()
-                && slot < entry.slot + self.config.get_follow_up_slots(parameters)
-        };
         let mut awaited = self.collect_unvalidated(now, slot, &branch);
         let is_worth_waiting = awaited.first().is_some_and(|oldest| {
+            let is_replaceable = self.validation_window.is_none()
+                && slot < oldest.slot + self.config.get_follow_up_slots(parameters);
             let is_validating = matches!(oldest.validation, Validation::Running { .. });
-            is_lane_working && !is_replaceable(oldest) || expects_quorum && is_validating
+            is_lane_working && !is_replaceable || expects_quorum && is_validating
         });
-        let design = crate::get_design("AWAITED");
-        let is_awaited = |entry: &&&PendingEb| {
-            is_worth_waiting
-                && (design != "bypass" || self.validation_window.is_some())
-                && (entry.manifest.is_some() || !is_replaceable(entry) || design != "manifest")
-        };
-        awaited.truncate(awaited.iter().take_while(is_awaited).count());
+        awaited.retain(|_| is_worth_waiting);
         awaited
     }
 

@@ -33,7 +33,10 @@ fn a_body_avoids_the_transactions_of_an_awaited_manifest_and_their_rivals() {
         create_bid(&network, 2, 900),
     ];
     node.receive_transactions(&announced);
-    let manifest = network.create_endorser_block(0, &announced).manifest.clone();
+    let manifest = network
+        .create_endorser_block(0, &announced)
+        .manifest
+        .clone();
     let [rival, spender, independent] = [0, 1, 3].map(|index| create_bid(&network, index, 1_000));
     let child = create_urgent_child(&network, &announced[0]);
     node.receive_transactions(&[rival, spender, child, independent.clone()]);

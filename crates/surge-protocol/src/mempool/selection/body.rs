@@ -108,7 +108,7 @@ pub(super) struct BodyBuilder<'a> {
     pub selector: Selector<'a>,
     parameters: &'a LedgerParameters,
     /// The EBs that must stay committable.
-    pub pending: Option<&'a BranchView>,
+    pending: Option<&'a BranchView>,
     packages: BTreeMap<Position, Package>,
     max_bytes: u64,
     used_bytes: u64,

@@ -88,7 +88,7 @@ impl MempoolSnapshot {
             let start_time = (config.get_slot_start(eb.scope.1)).max(self.last_certificate_time);
             start_time + self.limits.certification_delay * 3 / 4 <= config.get_slot_start(slot)
         });
-        self.is_lane_stalled || is_overdue && crate::get_design("STALL") != "late"
+        self.is_lane_stalled || is_overdue
     }
 
     /// Returns whether EBs carry the load, and that is above the capacity of ranking blocks.

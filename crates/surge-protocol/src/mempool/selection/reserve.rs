@@ -73,25 +73,12 @@ impl MempoolSnapshot {
         let selector =
             self.create_body_selector(config, context, slot, ledger, candidates, body_count);
         // What depends on a pending EB lands in the block that commits that EB.
-        let design = crate::get_design("RESERVE");
-        let mut builder = BodyBuilder::new(
-            selector,
-            context,
-            Some(pending).filter(|_| design == "independent"),
-            max_bytes,
-        );
+        let mut builder = BodyBuilder::new(selector, context, None, max_bytes);
         // EBs take over what blocks keep skipping.
         let skip_time = config.get_slot_start(self.tip_slot) - self.limits.certification_delay;
         let uses_only_bodies = is_quorum_missing || self.is_load_low;
-        let percent = crate::get_design("RESERVE_PERCENT").parse().unwrap_or(100);
-        let urgent_bytes = if uses_only_bodies {
-            max_bytes
-        } else {
-            max_bytes * percent / 100
-        };
-        builder.add_transactions(urgent_bytes, |candidate, summary| {
-            summary.has_urgent
-                && (uses_only_bodies || skip_time < candidate.arrival_time && design != "none")
+        builder.add_transactions(max_bytes, |candidate, summary| {
+            summary.has_urgent && (uses_only_bodies || skip_time < candidate.arrival_time)
         });
         let always_reserved_count = builder.selected.len() * usize::from(is_quorum_missing);
         if uses_only_bodies {
@@ -101,19 +88,11 @@ impl MempoolSnapshot {
         // A chain that starts in a body is confined to bodies, which it can outgrow. It could also
         // leave nothing for the EB whose certificate ends a stall.
         if !reserved.is_empty() {
-            let mut ancestor_ids = collect_backlog_ancestors(&reserved, &builder.selector);
-            if design == "independent" && !uses_only_bodies {
-                ancestor_ids.extend(collect_chained_ids(&Vec::from_iter(
-                    reserved
-                        .iter()
-                        .map(|(position, _)| &**position.get_transaction(candidates)),
-                )));
-            }
+            let ancestor_ids = collect_backlog_ancestors(&reserved, &builder.selector);
             reserved.retain(|(position, _)| {
                 !ancestor_ids.contains(&position.get_transaction(candidates).id())
             });
         }
-        builder.pending = None;
         let min_ttl = config.get_min_eb_ttl(&context.parameters, slot);
         builder.add_transactions(max_bytes, |_, summary| summary.min_ttl < min_ttl);
         [reserved, builder.selected].concat()
@@ -140,17 +119,4 @@ fn iter_parent_ids(transaction: &VerifiedTransaction) -> impl Iterator<Item = Tr
     transaction
         .iter_dependencies()
         .map(|input| input.transaction_id)
-}
-
-/// Returns the ids of the `transactions` that have a parent or a child among them.
-fn collect_chained_ids(transactions: &[&VerifiedTransaction]) -> HashSet<TransactionId> {
-    let ids: HashSet<_> = transactions
-        .iter()
-        .map(|transaction| transaction.id())
-        .collect();
-    let links = transactions.iter().flat_map(|child| {
-        let parent_ids = iter_parent_ids(child).filter(|id| ids.contains(id));
-        parent_ids.flat_map(|parent_id| [parent_id, child.id()])
-    });
-    links.collect()
 }
