@@ -1,4 +1,4 @@
-"""Upgrades a loaded devnet of an earlier release node by node, and checks every answer."""
+"""Upgrades a loaded devnet of the previous release node by node, and checks every answer."""
 
 import argparse
 import json
@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from devnet import Node, wait_until
@@ -20,6 +20,12 @@ EPOCH_LENGTH_SLOTS = 240
 ACTIVATION_TIMEOUT_S = 300
 RESTART_INTERVAL_S = 8
 LATEST_PROTOCOL_VERSION = 5
+TIMING = {
+    "min_gap_slots": 8,
+    "slots_per_block": 11,
+    "security_parameter": 7855,
+    "checkpoint_round_ms": 2000,
+}
 
 
 def create_devnet(binary: Path, directory: Path, options: Sequence[str]) -> None:
@@ -42,14 +48,12 @@ def create_devnet(binary: Path, directory: Path, options: Sequence[str]) -> None
 
 def get_protocol_version(node: Node) -> int | None:
     code, parameters = node.send_request("/v1/parameters")
-    return parameters.get("protocol_version", 1) if code == 200 else None
+    return parameters["protocol_version"] if code == 200 else None
 
 
-def confirm_forfeiture(audit: Audit) -> str | None:
-    """Return the id of a transaction whose script has failed, if the chain runs Plutus."""
+def confirm_forfeiture(audit: Audit) -> str:
+    """Return the id of a transaction whose script has failed."""
     node = audit.nodes[0]
-    if get_protocol_version(node) == 1:
-        return None
     wallet = Wallet(audit.faucet.key, get_cost_model(node))
     forfeiture = wallet.sign_transaction("forfeiture", audit.funds.pop())
     audit.history.forfeiture_ids.add(forfeiture.id)
@@ -65,43 +69,64 @@ def check_forfeiture(audit: Audit, transaction_id: str) -> None:
         audit.history.check_claim(holds, "an earlier forfeiture is `failed`", (node.index, report))
 
 
+def upgrade_node(audit: Audit, node: Node, binary: Path) -> None:
+    node.send_signal(signal.SIGTERM)
+    has_stopped = wait_until(node.has_exited, CONVERGENCE_TIMEOUT_S)
+    audit.history.check_claim(has_stopped, "SIGTERM stops a node", node.index)
+    node.binary = binary
+    node.start_process()
+    audit.check_convergence()
+
+
 def restart_nodes(audit: Audit, binary: Path) -> None:
-    for node in audit.nodes:
-        node.send_signal(signal.SIGTERM)
-        has_stopped = wait_until(node.has_exited, CONVERGENCE_TIMEOUT_S)
-        audit.history.check_claim(has_stopped, "SIGTERM stops a node", node.index)
-        node.binary = binary
-        node.start_process()
-        audit.check_convergence()
+    """Upgrade every node but the last, which stays until the new version is active."""
+    for node in audit.nodes[:-1]:
+        upgrade_node(audit, node, binary)
         time.sleep(RESTART_INTERVAL_S)
         if node.index == len(audit.nodes) // 2:
             audit.check_confirmation()
 
 
-def activate_version(audit: Audit, binary: Path, version: int, commands: list[list[str]]) -> None:
-    """Run each `surge pool` command of `commands`, and wait until every node has `version`."""
+def endorse_changes(
+    audit: Audit, binary: Path, changes: Sequence[str], is_active_at: Callable[[Node], bool]
+) -> None:
+    """Endorse `changes` with every pool's cold key, and wait until every node has activated them."""
     node = audit.nodes[0]
-    if get_protocol_version(node) == version:
-        return
+    directory = node.config_file.parents[1]
     epoch = node.send_request("/v1/status")[1]["epoch"] + 3
-    options = [f"--epoch={epoch}", f"--api-url=http://{node.address}"]
-    options += [f"--payment-key={node.config_file.parent.with_name('faucet.skey')}"]
-    processes = [subprocess.Popen([binary, "pool", *command, *options]) for command in commands]
+    command = [str(binary), "pool", "endorse", *changes, f"--epoch={epoch}"]
+    command += [f"--api-url=http://{node.address}", f"--payment-key={directory / 'faucet.skey'}"]
+    processes = [
+        subprocess.Popen([*command, f"--dir={directory / f'pool-{pool.index}'}"])
+        for pool in audit.nodes
+    ]
     exit_codes = [process.wait() for process in processes]
     audit.history.check_claim(not any(exit_codes), "every endorsement lands", exit_codes)
-
-    def has_activated() -> bool:
-        return all(get_protocol_version(node) == version for node in audit.nodes)
-
-    is_active = wait_until(has_activated, ACTIVATION_TIMEOUT_S, 1)
-    audit.history.check_claim(is_active, "every node activates the version", version)
+    is_active = wait_until(lambda: all(map(is_active_at, audit.nodes)), ACTIVATION_TIMEOUT_S, 1)
+    audit.history.check_claim(is_active, "every node activates the changes", changes)
 
 
-def endorse_with_cold_keys(audit: Audit, binary: Path) -> None:
-    change = f"protocol_version={LATEST_PROTOCOL_VERSION}"
-    directories = [node.config_file.parent.with_name(f"pool-{node.index}") for node in audit.nodes]
-    commands = [["endorse", f"--dir={directory}", change] for directory in directories]
-    activate_version(audit, binary, LATEST_PROTOCOL_VERSION, commands)
+def activate_version(audit: Audit, binary: Path) -> None:
+    old_node = audit.nodes[-1]
+
+    def has_version(node: Node) -> bool:
+        if node is not old_node:
+            return get_protocol_version(node) == LATEST_PROTOCOL_VERSION
+        problems = node.send_request("/v1/status")[1]["problems"]
+        return any(problem["cause"] == "unsupported_version" for problem in problems)
+
+    endorse_changes(audit, binary, [f"protocol_version={LATEST_PROTOCOL_VERSION}"], has_version)
+    time.sleep(RESTART_INTERVAL_S)
+    upgrade_node(audit, old_node, binary)
+
+
+def activate_timing(audit: Audit, binary: Path) -> None:
+    def has_timing(node: Node) -> bool:
+        code, report = node.send_request("/v1/timing")
+        return code == 200 and TIMING.items() <= report["current"].items()
+
+    changes = [f"timing.{name}={value}" for name, value in TIMING.items()]
+    endorse_changes(audit, binary, changes, has_timing)
 
 
 def replay_history(audit: Audit, _binary: Path) -> None:
@@ -122,7 +147,7 @@ def main() -> int:
     arguments = parser.parse_args()
     options = [f"--epoch-length-slots={EPOCH_LENGTH_SLOTS}"]
     old_binary, directory = arguments.old_binary.resolve(), arguments.output_directory
-    phases = (restart_nodes, endorse_with_cold_keys, replay_history)
+    phases = (restart_nodes, activate_version, activate_timing, replay_history)
     with start_audit(old_binary, directory, True, options, create_devnet=create_devnet) as audit:
         forfeiture_id = confirm_forfeiture(audit)
         for run_phase in phases:
@@ -131,8 +156,7 @@ def main() -> int:
             run_phase(audit, arguments.new_binary.resolve())
             audit.check_convergence()
             audit.check_confirmation()
-            if forfeiture_id:
-                check_forfeiture(audit, forfeiture_id)
+            check_forfeiture(audit, forfeiture_id)
         for log_file in directory.glob("devnet/*/*.log"):
             has_ban = "banned a peer" in log_file.read_text()
             audit.history.check_claim(not has_ban, "no node bans another", log_file)
