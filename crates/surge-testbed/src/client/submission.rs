@@ -17,7 +17,7 @@ use super::{Client, SubmissionKey};
 use crate::{
     network::LOAD_START_MS,
     record::{Answer, Attempt, RowRecord, RunTime, Submission, convert_to_run_time},
-    workload::{LoadItem, LoadSubmission, RowFeedback, RowKind},
+    workload::{LoadItem, LoadSubmission, MAX_REVISION, RowFeedback, RowKind},
 };
 
 /// Time for which clients use other nodes after a request failed.
@@ -319,7 +319,14 @@ impl Client {
                 self.is_prepared()
                     || (!has_stayed_invalid(attempt) && attempt.answered_ms < expiry_ms)
             }
-            Answer::Overloaded => submission.is_admitted() || self.is_prepared(),
+            Answer::Overloaded => {
+                let row = &self.rows[key.row as usize];
+                // Its order may lock the trader's tokens until a cancellation lands.
+                let is_last_cancellation = row.kind == RowKind::Cancel
+                    && self.is_racing(row)
+                    && submission.revision == MAX_REVISION;
+                submission.is_admitted() || self.is_prepared() || is_last_cancellation
+            }
         };
         if should_retry {
             self.retry_queue.insert(key);

@@ -928,3 +928,22 @@ fn drain_stalls_only_once_the_awaited_nodes_make_no_progress() {
     fixture.client.handle_backfill(1, fixture.now, 0);
     assert!(fixture.client.is_drained(fixture.now));
 }
+
+#[test]
+fn trader_retries_the_last_revision_of_a_refused_cancellation() {
+    for (kind, retry_count) in [(RowKind::Cancel, 1), (RowKind::Order, 0)] {
+        let mut fixture = Fixture::with_load(
+            "load.exchange = {}\nload.phases = [{ start_s = 20, duration_s = 9, tx_per_s = 1, mix = { order = 1 } }]",
+        );
+        for _ in 0..=crate::workload::MAX_REVISION {
+            fixture.client.start_row(LoadItem {
+                kind,
+                ..create_item(0)
+            });
+            assert_eq!(fixture.answer_requests(Answer::Overloaded).len(), 1);
+            fixture.advance_time(1_000);
+        }
+        assert_eq!(fixture.answer_requests(Answer::Admitted).len(), retry_count);
+        assert_eq!(Outcome::of_row(&fixture.client.rows[0]), Outcome::Refused);
+    }
+}
