@@ -7,7 +7,7 @@ import { Data, credentialToAddress, keyHashToCredential } from "@lucid-evolution
 import { connectLucid } from "./lucid_wallet.js";
 
 const { NODE_URL } = process.env;
-const connection = { address: { http: NODE_URL, webSocket: NODE_URL.replace(/^http/, "ws") } };
+const connection = { address: { http: NODE_URL, webSocket: `${NODE_URL.replace(/^http/, "ws")}?cbor=true` } };
 
 async function fetchJson(url) {
   return (await fetch(url)).json();

@@ -36,11 +36,12 @@ function formatPercentiles(samplesMs) {
 async function measureFollower() {
   const status = await (await fetch(`${nodeUrl}/v1/status`)).json();
   const context = await ogmios.createInteractionContext(console.error, () => {}, { connection: { address: { http: nodeUrl, webSocket: socketUrl } } });
-  const [lagsMs, blocks] = [[], []];
+  const lagsMs = [];
+  let count = 0;
   const client = await ogmios.createChainSynchronizationClient(context, {
     async rollForward({ block }, requestNextBlock) {
       lagsMs.push(Date.now() - status.start_time_ms - block.slot * status.slot_length_ms);
-      blocks.push({ id: block.id, ancestor: block.ancestor, slot: block.slot, count: block.transactions.length });
+      count += block.transactions.length;
       requestNextBlock();
     },
     rollBackward: async (_, requestNextBlock) => requestNextBlock(),
@@ -48,11 +49,11 @@ async function measureFollower() {
   await client.resume();
   await sleep(durationS * 1_000);
   await client.shutdown();
-  const count = blocks.reduce((sum, block) => sum + block.count, 0);
   console.log(`follower: ${Math.round(count / durationS)} tx/s, lag ${formatPercentiles(lagsMs)}`);
 }
 
 async function measureStalledFollowers() {
+  const readCpuSeconds = () => readMetric("process_cpu_seconds_total");
   const [socket, sockets] = [await openSocket(), []];
   const tip = await getResult(socket, "queryNetwork/tip");
   for (let index = 0; index < stalledCount; index++) {
@@ -62,12 +63,13 @@ async function measureStalledFollowers() {
     for (let count = 0; count < 100; count++) follower.send(encodeRequest("nextBlock"));
     sockets.push(follower);
   }
-  const samples = [];
-  for (let elapsedS = 0; elapsedS <= durationS; elapsedS += 10) {
+  const [samples, startCpuSeconds] = [[], await readCpuSeconds()];
+  for (let elapsedS = 0; elapsedS < durationS; elapsedS += 10) {
     samples.push(Math.round((await readMetric("process_resident_memory_bytes")) / 2 ** 20));
     await sleep(10_000);
   }
   console.log(`resident MiB with ${stalledCount} stalled followers, every 10 s: ${samples.join(" ")}`);
+  console.log(`the node used ${(((await readCpuSeconds()) - startCpuSeconds) / durationS).toFixed(2)} cores`);
   sockets.forEach((follower) => follower.terminate());
 }
 
@@ -116,7 +118,10 @@ async function measureMethods() {
   await timeMethod(", whole", "queryLedgerState/utxo");
   await timeRoute("/matches of an address", `/matches/${addresses[0]}?unspent&resolve_hashes`);
   await timeRoute("/matches of a transaction", `/matches/*@${transactions[0].id}`);
-  await timeMethod(" of an included transaction", "submitTransaction", { transaction: { cbor: transactions[0].cbor } });
+  const { cbor } = await (await fetch(`${nodeUrl}/api/v0/txs/${transactions[0].id}/cbor`)).json();
+  await timeMethod(" of an included transaction", "submitTransaction", { transaction: { cbor } });
+  const additionalUtxo = transactions[0].inputs.map((input) => ({ ...input, ...transactions[0].outputs.at(-1) }));
+  await timeMethod(" without scripts", "evaluateTransaction", { transaction: { cbor }, additionalUtxo });
   await timeCall("acquireMempool and releaseMempool", 200, async () => {
     await callMethod(socket, "acquireMempool");
     const size = await callMethod(socket, "sizeOfMempool");

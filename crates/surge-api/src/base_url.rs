@@ -25,7 +25,7 @@ pub fn extract_options(mut request: Request) -> Request {
     let mut path = uri.path_and_query().map_or("/", |path| path.as_str());
     if let Some(rest) = path.strip_prefix("/token/") {
         // Ogmios's clients request the base URL itself.
-        let end = rest.find('/').unwrap_or(rest.len());
+        let end = rest.find(['/', '?']).unwrap_or(rest.len());
         options.token = Some(percent_decode_str(&rest[..end]).collect());
         path = &rest[end..];
     }
@@ -48,6 +48,7 @@ pub fn extract_options(mut request: Request) -> Request {
     // Blaze's base URL ends in a slash, and most of its paths start with one.
     let result = match path.strip_prefix("/api/v0//") {
         Some(rest) => format!("/api/v0/{rest}").parse(),
+        None if path.starts_with('?') => format!("/{path}").parse(),
         None => path.parse(),
     };
     *request.uri_mut() = result.unwrap_or_default();

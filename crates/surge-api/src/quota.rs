@@ -6,7 +6,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use surge_ledger::MAX_TRANSACTION_BYTES;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{OwnedMutexGuard, Semaphore, watch};
 
 use super::access::ClientId;
 use super::error::ApiResult;
@@ -43,6 +43,8 @@ struct Quota {
     max_bytes: usize,
     usage: watch::Sender<Usage>,
     threads: [Arc<Semaphore>; QueryClass::COUNT],
+    /// The queue of [`ClientQuota::wait_for_retry`].
+    retry_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Quota {
@@ -50,6 +52,7 @@ impl Quota {
         Arc::new(Self {
             max_bytes,
             usage: watch::Sender::default(),
+            retry_lock: Arc::default(),
             threads: std::array::from_fn(|_| Arc::new(Semaphore::new(thread_count))),
         })
     }
@@ -156,6 +159,15 @@ impl ClientQuota {
         })
     }
 
+    /// Waits until the caller may compute a response again for which it had no quota. The client's
+    /// other callers wait until the result is dropped, or each release would make all of them
+    /// compute a response that only one can keep. The caller's task must never stop polling.
+    pub async fn wait_for_retry(&self) -> OwnedMutexGuard<()> {
+        let guard = self.own.retry_lock.clone().lock_owned().await;
+        self.wait_for_capacity(BodyKind::Response).await;
+        guard
+    }
+
     /// Waits until [`Self::try_reserve`] may succeed.
     pub async fn wait_for_capacity(&self, kind: BodyKind) {
         for quota in [&self.own, &self.group] {
@@ -230,6 +242,19 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn a_release_admits_one_retry_at_a_time() {
+        let quota = ClientQuotas::new().get_quota(ClientId::Token(Default::default()));
+        let reservation = quota.try_reserve(BodyKind::Response, CLIENT_BUFFER_BYTES);
+        let [mut first, mut second] = [(); 2].map(|()| Box::pin(quota.wait_for_retry()));
+        assert!((&mut first).now_or_never().is_none());
+        drop(reservation);
+        let guard = first.now_or_never().unwrap();
+        assert!((&mut second).now_or_never().is_none());
+        drop(guard);
+        assert!(second.now_or_never().is_some());
+    }
 
     #[tokio::test]
     async fn endless_queries_occupy_only_the_threads_of_their_client_and_group() {

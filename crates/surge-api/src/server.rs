@@ -9,7 +9,11 @@ use std::{
 };
 
 use axum::response::{IntoResponse, Response};
-use axum::{Router, body::Body, extract::Request};
+use axum::{
+    Router,
+    body::Body,
+    extract::{Query, Request},
+};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -23,6 +27,7 @@ use tokio::time::{sleep, timeout};
 use super::access::{AccessControl, Client, run_authorized};
 use super::base_url::extract_options;
 use super::connections::{Connection, ConnectionTable, MAX_CLOSING_COUNT};
+use super::error::{ApiError, ApiResult};
 use super::metrics::WEBSOCKET_ROUTE;
 use super::ogmios::{self, Caller};
 use super::quota::ClientQuotas;
@@ -144,7 +149,8 @@ impl RequestHandler {
                 self.fast_path.handle_request(request).await,
             )
         } else if request.uri().path() == "/" && is_upgrade(&request) {
-            let accept_socket = async |client, request| self.accept_ogmios_socket(client, request);
+            let accept_socket =
+                async |client, request| self.accept_ogmios_socket(client, request).into_response();
             (
                 WEBSOCKET_ROUTE,
                 run_authorized(&self.fast_path.access, request, accept_socket).await,
@@ -156,8 +162,11 @@ impl RequestHandler {
         Ok(response)
     }
 
-    fn accept_ogmios_socket(&self, client: Client, request: Request) -> Response {
+    fn accept_ogmios_socket(&self, client: Client, request: Request) -> ApiResult<Response> {
+        let Query(options) = Query::try_from_uri(request.uri())
+            .map_err(|error| ApiError::bad_request(error.body_text()))?;
         let caller = Caller {
+            options,
             state: self.state.clone(),
             submitter: self.fast_path.submitter.clone(),
             quota: self.fast_path.quotas.get_quota(client.id),
@@ -171,7 +180,7 @@ impl RequestHandler {
             is_stopping: self.is_stopping.subscribe(),
         };
         let serve_socket = |reader, writer| ogmios::serve_socket(caller, reader, writer);
-        accept_websocket(request, context, serve_socket).into_response()
+        accept_websocket(request, context, serve_socket)
     }
 }
 

@@ -76,13 +76,13 @@ impl Follower {
 
     /// Waits until the node can describe the next block or rollback.
     pub async fn wait_for_step(&mut self, caller: &Caller) -> RpcResult {
-        let mut receiver = caller.state.view.subscribe();
+        let (mut receiver, includes_cbor) = (caller.state.view.subscribe(), caller.options.cbor);
         loop {
             receiver.mark_unchanged();
             let (state, mut follower) = (caller.state.clone(), *self);
             let take_step = move || {
                 let chain = Chain::new(&state, state.get_view())?;
-                ApiResult::Ok((follower.take_step(&chain)?, follower))
+                ApiResult::Ok((follower.take_step(&chain, includes_cbor)?, follower))
             };
             match caller
                 .quota
@@ -102,7 +102,7 @@ impl Follower {
         }
     }
 
-    fn take_step(&mut self, chain: &Chain) -> ApiResult<Option<ChunkedText>> {
+    fn take_step(&mut self, chain: &Chain, includes_cbor: bool) -> ApiResult<Option<ChunkedText>> {
         let describe_rollback = |point: BlockPoint| {
             let (point, tip) = (Point::from(point), describe_tip(chain.view.tip()));
             ChunkedText::from_json(&json!({"direction": "backward", "point": point, "tip": tip}))
@@ -110,7 +110,7 @@ impl Follower {
         match self {
             Self::New => {
                 *self = Self::start_at(chain, chain.get_point(0)?);
-                self.take_step(chain)
+                self.take_step(chain, includes_cbor)
             }
             &mut Self::Intersected(point, cursor) => {
                 *self = Self::Following(cursor);
@@ -121,7 +121,7 @@ impl Follower {
                     Some(CursorStep::Confirmation(_)) => continue,
                     Some(CursorStep::Rollback(point)) => Ok(Some(describe_rollback(point))),
                     Some(CursorStep::Block { point, .. }) => {
-                        describe_forward_step(chain, point.height).map(Some)
+                        describe_forward_step(chain, point.height, includes_cbor).map(Some)
                     }
                     None => Ok(None),
                 };
@@ -131,7 +131,11 @@ impl Follower {
 }
 
 /// Describes the block at `height`, with the transactions of the endorser blocks that it commits.
-fn describe_forward_step(chain: &Chain, height: Height) -> ApiResult<ChunkedText> {
+fn describe_forward_step(
+    chain: &Chain,
+    height: Height,
+    includes_cbor: bool,
+) -> ApiResult<ChunkedText> {
     let record = chain.select_block(BlockSelector::Height(height))?;
     let transactions = chain.get_block_transactions(&record)?;
     let header = (record.block.header.as_ref())
@@ -179,7 +183,10 @@ fn describe_forward_step(chain: &Chain, height: Height) -> ApiResult<ChunkedText
     text.append_array(LazyArray::new(
         transactions,
         |bytes| bytes.len(),
-        |bytes| EncodedTransaction(bytes.clone()),
+        move |bytes| EncodedTransaction {
+            bytes: bytes.clone(),
+            includes_cbor,
+        },
     ));
     text.append_text("}}");
     Ok(text)

@@ -159,16 +159,19 @@ impl Worker {
             // Clients wait for each transaction before they request the next.
             suspend_coalescing(SEQUENTIAL_REQUEST_INTERVAL);
         }
+        let mut retry_guard = None;
         loop {
             let position = self.session.position;
             let result = self.session.handle_request(request).await;
             let (closure, status) = (get_closure(request, &result), get_status(&result));
             let text = request.create_response(result);
             let quota = &self.session.caller.quota;
-            let Ok(reservation) = text.try_reserve(quota) else {
+            let reservation = text.try_reserve(quota);
+            drop(retry_guard.take());
+            let Ok(reservation) = reservation else {
                 drop(text);
                 self.session.position = position;
-                quota.wait_for_capacity(BodyKind::Response).await;
+                retry_guard = Some(quota.wait_for_retry().await);
                 continue;
             };
             self.record_request(request, status, start);

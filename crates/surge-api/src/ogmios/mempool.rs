@@ -135,7 +135,10 @@ impl Monitor<'_> {
         let text = match (entry, fields) {
             (Some((_, Some(bytes))), Some(Fields::All)) => {
                 ChunkedText::from_json(&NextTransaction {
-                    transaction: EncodedTransaction(bytes.clone()),
+                    transaction: EncodedTransaction {
+                        bytes: bytes.clone(),
+                        includes_cbor: true,
+                    },
                 })
             }
             _ => ChunkedText::from_json(&NextTransaction {

@@ -50,6 +50,7 @@ pub async fn call_method(
         submitter,
         client,
         quota: quota.clone(),
+        options: Default::default(),
     });
     let request = Request::parse(&body);
     let result = session.handle_request(&request).await;

@@ -14,6 +14,8 @@ use crate::ApiState;
 use crate::era::{EraHorizon, get_network_magic};
 use crate::state::to_unix_ms;
 
+/// Byron to Babbage.
+const EMPTY_ERA_COUNT: usize = 6;
 const ZERO: &str = "0/1";
 const ONE: &str = "1/1";
 
@@ -125,17 +127,23 @@ pub fn describe_era_start() -> Value {
     json!({"time": {"seconds": 0}, "slot": 0, "epoch": 0})
 }
 
+/// Clients name the era by its index, so empty eras precede Conway, as on Cardano's test networks.
 pub fn describe_eras(config: &ChainConfig, parameters: &Parameters, slot: Slot) -> Value {
     let horizon = EraHorizon::new(config, parameters, slot);
-    json!([{
-        "start": describe_era_start(),
-        "end": {"time": {"seconds": horizon.end_time_s}, "slot": horizon.end_slot, "epoch": horizon.end_epoch},
-        "parameters": {
-            "epochLength": config.consensus.epoch_length_slots,
-            "slotLength": {"milliseconds": config.consensus.slot_length_ms},
-            "safeZone": horizon.safe_zone_slots,
-        },
-    }])
+    let describe_era = |end| {
+        json!({
+            "start": describe_era_start(),
+            "end": end,
+            "parameters": {
+                "epochLength": config.consensus.epoch_length_slots,
+                "slotLength": {"milliseconds": config.consensus.slot_length_ms},
+                "safeZone": horizon.safe_zone_slots,
+            },
+        })
+    };
+    let end = json!({"time": {"seconds": horizon.end_time_s}, "slot": horizon.end_slot, "epoch": horizon.end_epoch});
+    let empty_ends = std::iter::repeat_n(describe_era_start(), EMPTY_ERA_COUNT);
+    empty_ends.chain([end]).map(describe_era).collect()
 }
 
 pub fn describe_start_time(config: &ChainConfig) -> Value {
@@ -166,6 +174,7 @@ pub fn describe_genesis(state: &ApiState, request: GenesisRequest) -> Value {
             "genesisDelegations": {},
             "initialFunds": {},
             "initialVouchers": {},
+            "updatableParameters": {},
         }),
         GenesisRequest::Shelley => json!({
             "era": "shelley",

@@ -18,6 +18,15 @@ use crate::quota::{CLIENT_QUOTA, ClientQuota};
 use crate::state::QueryClass;
 use crate::submit::Submitter;
 
+/// The query parameters of a WebSocket's URL.
+#[derive(Clone, Copy, Default, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SocketOptions {
+    /// Adds the CBOR of each transaction to blocks. The largest blocks then exceed the default
+    /// message limit of Ogmios's TypeScript client; see `journal/ogmios.md`.
+    pub cbor: bool,
+}
+
 /// A client, with what its requests need.
 #[derive(Clone)]
 pub struct Caller {
@@ -25,6 +34,7 @@ pub struct Caller {
     pub submitter: Submitter,
     pub client: Client,
     pub quota: ClientQuota,
+    pub options: SocketOptions,
 }
 
 impl Caller {

@@ -1,4 +1,4 @@
-//! Transactions. Each has its CBOR, as from `ogmios --include-cbor`.
+//! Transactions.
 
 use std::collections::BTreeMap;
 
@@ -18,12 +18,16 @@ use super::format::{
 use super::metadata::convert_metadatum;
 
 /// The bytes of a verified transaction, which it decodes when it is serialized.
-pub struct EncodedTransaction(pub Bytes);
+pub struct EncodedTransaction {
+    pub bytes: Bytes,
+    pub includes_cbor: bool,
+}
 
 impl Serialize for EncodedTransaction {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let declaration = TransactionDeclaration::decode(&self.0).map_err(S::Error::custom)?;
-        describe_transaction(&declaration, &self.0).serialize(serializer)
+        let declaration = TransactionDeclaration::decode(&self.bytes).map_err(S::Error::custom)?;
+        let cbor = self.includes_cbor.then_some(&self.bytes[..]);
+        describe_transaction(&declaration, cbor).serialize(serializer)
     }
 }
 
@@ -52,7 +56,7 @@ struct Transaction<'a> {
     scripts: Option<BTreeMap<Hash28, ScriptDescription<'a>>>,
     datums: Option<BTreeMap<Hash32, Hex<&'a [u8]>>>,
     redeemers: Option<Vec<Redeemer<'a>>>,
-    cbor: Hex<&'a [u8]>,
+    cbor: Option<Hex<&'a [u8]>>,
 }
 
 #[skip_serializing_none]
@@ -103,7 +107,7 @@ fn collect_nonempty<C: FromIterator<T>, T>(items: impl Iterator<Item = T>) -> Op
 
 fn describe_transaction<'a>(
     transaction: &'a TransactionDeclaration,
-    bytes: &'a [u8],
+    cbor: Option<&'a [u8]>,
 ) -> Transaction<'a> {
     let contents = &transaction.contents;
     let list_references =
@@ -164,6 +168,6 @@ fn describe_transaction<'a>(
         scripts: collect_nonempty(scripts),
         datums: collect_nonempty(datums),
         redeemers: collect_nonempty(redeemers),
-        cbor: Hex(bytes),
+        cbor: cbor.map(Hex),
     }
 }

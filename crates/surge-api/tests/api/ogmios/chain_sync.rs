@@ -226,6 +226,15 @@ async fn a_transaction_has_its_scripts_metadata_and_certificates() {
     let mint = network.sign_transaction(builder);
     fixture.include_transactions(&[&mint]);
     let mut socket = Socket::follow_chain(&fixture, "origin".into()).await;
+    assert_eq!(
+        socket.read_step().await["block"]["transactions"][0].get("cbor"),
+        None
+    );
+    assert!(Socket::try_connect(&fixture, "/?cobr=true").await.is_err());
+    let mut socket = Socket::try_connect(&fixture, "/token/any?cbor=true")
+        .await
+        .unwrap();
+    socket.read_step().await;
     let transaction = socket.read_step().await["block"]["transactions"][0].take();
     let policy = script.hash().to_string();
     let pool =

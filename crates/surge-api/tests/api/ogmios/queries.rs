@@ -24,7 +24,7 @@ async fn parameters_and_times_equal_those_of_blockfrost() {
         .await;
     let expected = fixture.get_json("/api/v0/network/eras").await;
     assert_eq!(
-        eras[0]["end"]["time"]["seconds"],
+        eras[6]["end"]["time"]["seconds"],
         expected[0]["end"]["time"]
     );
     assert_eq!(
