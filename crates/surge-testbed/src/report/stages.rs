@@ -1,12 +1,12 @@
 //! Divides the mean wait of the rows that landed in endorser blocks into stages.
 
 use serde::Serialize;
-use surge_consensus::ChainRule;
+use surge_consensus::{ChainRule, Timing};
 
 use super::window::Window;
 use crate::{
     client::Timeline,
-    network::NetworkPlan,
+    network::{LOAD_START_MS, NetworkPlan},
     record::{Answer, Counter, RowRecord, RunRecord},
 };
 
@@ -52,26 +52,25 @@ pub(super) fn compute_stages(
     let certified = (announced + compute_mean(Counter::EbCertificationMs, Counter::EbsCertified))
         .min(committed);
 
-    let (lane, crossing_ms) = (&plan.genesis().lane, compute_mean_delay_ms(plan));
+    let start_ms = f64::from(LOAD_START_MS) + window.times_s.start * 1_000.0;
+    let timing = plan.get_timing(start_ms as u64 / plan.slot_length_ms());
+    let block_wait_ms = compute_block_wait_slots(&timing) * plan.slot_length_ms() as f64;
+    let crossing_ms = compute_mean_delay_ms(plan);
     let eb_wait_ms = match plan.scenario.chain.rule {
-        ChainRule::Pipelined => lane.follow_up_interval_ms / 2,
-        ChainRule::Cip164 => plan.block_interval_ms(),
+        ChainRule::Pipelined => timing.follow_up_interval_ms as f64 / 2.0,
+        ChainRule::Cip164 => block_wait_ms,
     };
     let stages = [
         ("admission", admitted, MIN_SYNC_MS),
         ("sealing", sealed - admitted, 0.0),
         ("diffusion", diffused - sealed, crossing_ms),
-        ("announcement", announced - diffused, eb_wait_ms as f64),
+        ("announcement", announced - diffused, eb_wait_ms),
         (
             "certificate",
             certified - announced,
             plan.min_vote_age_ms as f64 + crossing_ms,
         ),
-        (
-            "commit",
-            committed - certified,
-            plan.block_interval_ms() as f64,
-        ),
+        ("commit", committed - certified, block_wait_ms),
         ("execution", executed - committed, crossing_ms),
     ];
     stages
@@ -111,6 +110,17 @@ fn compute_ages_ms(
         get_slot_age(record.chain.get(position.height as usize - 1)?.point.slot),
         timeline.get_latency_ms(row)?.into(),
     ])
+}
+
+/// Returns the mean time from a random instant until the next block. An interval is the minimum gap
+/// and a geometric wait for a leader, and a long interval is more likely to hold that instant.
+fn compute_block_wait_slots(timing: &Timing) -> f64 {
+    let (mean, election_slots) = (
+        timing.slots_per_block as f64,
+        timing.get_slots_per_election() as f64,
+    );
+    let variance = election_slots * (election_slots - 1.0);
+    (mean + variance / mean) / 2.0
 }
 
 /// A bundle states only the slot in which it was sealed.
