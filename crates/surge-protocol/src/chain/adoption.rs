@@ -129,6 +129,9 @@ impl Chain {
         }
         self.header_sync
             .broadcast(effects, &self.create_tip_message(), None);
+        if let Some(header) = self.tree.get_header(&tip) {
+            self.header_sync.push_unflooded_header(effects, header);
+        }
     }
 
     /// Spawns the check of each body whose parent is adopted. Returns the bodies that are needed.
@@ -187,8 +190,11 @@ impl Chain {
     }
 
     pub(super) fn insert_checked(&mut self, effects: &mut Effects, block: AdoptedBlock) {
+        let is_deferred = self.defer_tie(effects, &block.header);
         self.tree.insert_checked(block);
-        self.select_chain(effects);
+        if !is_deferred {
+            self.select_chain(effects);
+        }
     }
 
     /// Returns `None` if the parent is not adopted, or the unexecuted bodies fill their memory.

@@ -1,6 +1,6 @@
 //! Fills the block tree with headers: floods recent ones and requests missing ancestors.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeMap, mem, slice, sync::Arc};
 
 use surge_consensus::{BlockHash, ChainConfig, Header, HeaderError, Height};
 use surge_ledger::{PoolId, Slot};
@@ -13,7 +13,7 @@ use super::{
 use crate::limits::sync::REQUEST_INTERVAL;
 use crate::{ChainView, Effects, PeerId, Priority};
 
-/// Two headers prove equivocation. Further ones are fetched only if a peer adopts or extends them.
+/// Two headers prove equivocation. Further ones are accepted only if a peer adopts or extends them.
 pub(super) const MAX_FLOODED_HEADERS_PER_ELECTION: usize = 2;
 /// Headers per peer that wait for their slot to begin on the local clock.
 const MAX_EARLY_HEADER_COUNT: usize = 4;
@@ -158,10 +158,27 @@ impl HeaderSync {
             state.target = Some(ChainPoint::from(&header));
             return;
         }
-        match self.flood_header(effects, tree, Some(peer), header) {
+        // Beyond the flood limit, the header of the peer's tip is treated as its response.
+        let is_admitted = state.tip == Some(ChainPoint::from(&header))
+            && !(state.trim_equivocations(tree, slice::from_ref(&header))).is_empty();
+        let result = self.flood_header(effects, tree, Some(peer), header.clone());
+        match result.and_then(|()| match is_admitted {
+            true => self.insert_header(tree, &header),
+            false => Ok(()),
+        }) {
             Err(InsertError::Header(HeaderError::BeyondHorizon(_))) => {}
             Err(InsertError::Header(error)) => effects.report_violation(peer, error),
             Ok(()) | Err(InsertError::UnknownParent | InsertError::InvalidBlock) => {}
+        }
+    }
+
+    /// Sends the header of the tip that the node has just claimed, if that was beyond the flood limit of its election.
+    ///
+    /// Such a tip delays leaders like any other, and fetching its header costs a round trip per hop.
+    pub fn push_unflooded_header(&self, effects: &mut Effects, header: &Header) {
+        let flooded = self.elections.get(&(header.slot, header.issuer()));
+        if flooded.is_some_and(|hashes| !hashes.contains(&header.hash())) {
+            self.broadcast(effects, &ChainMessage::Header(header.clone()), None);
         }
     }
 

@@ -164,3 +164,23 @@ fn two_adopted_blocks_exclude_a_third_while_execution_lags() {
     assert_eq!(harness.get_tip().height, 1);
     assert_eq!(results, [true, true, false]);
 }
+
+#[test]
+fn third_header_spreads_without_a_request_only_behind_a_claim_of_its_adoption() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let parent = harness.get_tip();
+    let [first, second, third] = forge_payment_rivals(&mut harness, &parent);
+    for block in [&first, &second, &third] {
+        harness.send_message(ChainMessage::Header(block.header.clone()));
+    }
+    assert!(!has_header(&mut harness, &third));
+    harness.header_response = Some(Vec::new());
+    harness.send_message(ChainMessage::Tip(ChainPoint::from(&third.header)));
+    harness.send_block(&third);
+    assert_eq!(harness.get_tip().hash, third.header.hash());
+    assert!(harness.header_response.is_some());
+    let mut messages = harness.chain_messages.iter();
+    assert!(messages.any(|(_, message)| {
+        matches!(message, ChainMessage::Header(header) if *header == third.header)
+    }));
+}

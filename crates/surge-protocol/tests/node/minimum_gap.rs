@@ -129,3 +129,26 @@ fn node_reports_slow_blocks_only_while_a_third_of_them_approach_the_gap() {
     assert!(send_blocks(53, 0));
     assert!(!send_blocks(1, 0));
 }
+
+#[test]
+fn view_moves_to_a_preferred_sibling_in_one_step_unless_its_execution_is_late() {
+    let mut harness = create_harness();
+    let [winner, loser] = forge_siblings(&harness, false);
+    harness.send_block(&loser);
+    harness.held_job_name = "apply_block";
+    harness.held_validations = Some(Vec::new());
+    harness.send_message(ChainMessage::Header(winner.header.clone()));
+    harness.serve_block(&winner);
+    let has_execution_started = (0..500).any(|_| {
+        harness.run_for_ms(1);
+        !harness.held_validations.as_ref().unwrap().is_empty()
+    });
+    assert!(has_execution_started);
+    assert_eq!(harness.get_tip().hash, loser.header.hash());
+    harness.run_for_ms(100);
+    assert_eq!(harness.get_tip().height, 0);
+    let mut messages = harness.chain_messages.iter();
+    assert!(messages.any(|(_, message)| {
+        matches!(message, ChainMessage::Tip(tip) if tip.hash == winner.header.hash())
+    }));
+}
