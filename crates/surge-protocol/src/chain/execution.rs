@@ -79,7 +79,6 @@ impl Chain {
         let (mut demand, mut demanded_bytes, mut missing_count) = (Vec::new(), 0, 0);
         // By candidate: the last committed EB of its nearest executed ancestor.
         let mut committed_ebs = BTreeMap::new();
-        let contested_tip = self.find_contested_tip(effects);
         for Candidate { header, depth } in candidates {
             let hash = header.hash();
             let parent = self.tree.get_applied(&header.parent_hash).cloned();
@@ -140,7 +139,6 @@ impl Chain {
             }
             if let Some((parent, block)) = ready
                 && inputs.len() == commits.len()
-                && contested_tip != Some(hash)
                 && self.busy_blocks.insert(hash)
             {
                 if inputs.iter().any(|(_, lacks_bundles)| *lacks_bundles) {

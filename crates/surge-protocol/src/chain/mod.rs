@@ -7,7 +7,6 @@
 mod adoption;
 mod catch_up;
 mod confirmation;
-mod contested_tip;
 mod delays;
 mod execution;
 mod fork_choice;
@@ -123,8 +122,8 @@ pub(crate) struct Chain {
     rolled_back_count: u64,
     invalid_count: u64,
     delays: BlockDelayMonitor,
-    /// When the earliest wait of `contested_tip` ends.
-    selection_time: Option<Timestamp>,
+    /// When fork choice stops waiting for the execution of a sibling of the tip.
+    tie_deadline: Option<Timestamp>,
 }
 
 impl Chain {
@@ -161,7 +160,7 @@ impl Chain {
             rolled_back_count: 0,
             invalid_count: 0,
             delays: BlockDelayMonitor::default(),
-            selection_time: None,
+            tie_deadline: None,
             config,
         }
     }
@@ -327,7 +326,9 @@ impl Chain {
 
     pub fn handle_tick(&mut self, effects: &mut Effects) {
         self.header_sync.handle_tick(effects, &mut self.tree);
-        self.end_tie_wait(effects);
+        if (self.tie_deadline.take_if(|time| *time <= effects.now)).is_some() {
+            self.select_chain(effects);
+        }
         let justified = self.checkpoints.justified;
         // The chain through a required block, or a missing justified block or nominee, can win even
         // if it is shorter.
