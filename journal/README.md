@@ -103,6 +103,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | Entry | Decision | Status |
 |---|---|---|
 | [checker-evidence](checker-evidence.md) | The checker orders answers by their query times, and calls a run without enough evidence inconclusive. | Current |
+| [ci-time](ci-time.md) | CI compiles once and overlaps its steps, with simulations at the lowest priority. | Current |
 | [late-data-attack](late-data-attack.md) | Colluders derive and serve the same unseen bundles, so that an EB is committed although many nodes lack it. | Current |
 | [promise-audit](promise-audit.md) | The checker and the audit are derived from the promises, not from the state machine. | Current |
 | [randomized-seeds](randomized-seeds.md) | Thousands of small simulations draw their parameters, load and faults from a seed. | Current |
