@@ -249,7 +249,8 @@ fn confirmed_state_releases_its_layers() {
 
 #[test]
 fn damaged_output_is_never_reported_as_absent() {
-    let mut fixture = Fixture::new();
+    // Its genesis fits one run, so no merge replaces the damaged file.
+    let mut fixture = Model::new().fixture;
     let path = fixture.directory.path().join("store/outputs/0.run");
     let mut bytes = std::fs::read(&path).unwrap();
     bytes[10] ^= 1;
