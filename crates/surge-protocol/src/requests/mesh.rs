@@ -19,6 +19,10 @@ use crate::{
 /// Share of the link for messages. Packet headers and ACKs take another 5%. Without the remaining
 /// slack, links queue under overload and Δ exceeds its budget: see `journal/block-relay.md`.
 const GOODPUT_PERCENT: u64 = 86;
+/// Part of that slack is for pushed blocks and votes, which do not grow with the link. So its bytes
+/// beyond this rate carry messages at a higher share.
+const BASE_LINK_BYTES_PER_S: u64 = 1_250_000;
+const FAST_GOODPUT_PERCENT: u64 = 92;
 /// Share of the link at which the uplink's queue of messages drains.
 const UPLINK_PERCENT: u64 = 95;
 /// Likewise for all producers whose relay this node is. Two relays thus fill a producer's downlink.
@@ -133,7 +137,10 @@ impl Mesh {
     }
 
     pub fn count_goodput_bytes(&self, duration: Duration) -> u64 {
-        self.link_bytes_per_s * GOODPUT_PERCENT / 100 * duration.as_millis() as u64 / 1_000
+        let base_rate = self.link_bytes_per_s.min(BASE_LINK_BYTES_PER_S);
+        let further_rate = self.link_bytes_per_s - base_rate;
+        let rate = (base_rate * GOODPUT_PERCENT + further_rate * FAST_GOODPUT_PERCENT) / 100;
+        rate * duration.as_millis() as u64 / 1_000
     }
 
     /// Returns how many requests may be outstanding at one peer.
