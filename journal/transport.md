@@ -47,3 +47,30 @@ A model that fits: 58 B per packet of at most 1,442 B of messages, 2 B per messa
 **The downlink has no priorities.** In virtual time, a control message leaves a saturated uplink within 10 ms. The delays above therefore arise in the receiver's queue, when several peers send to it at once. This benchmark pushes without asking. Only the receiver can avoid that queue, by pacing its requests.
 
 The tests in virtual time also bound these cases: 8 MB cross a 300 ms path with 0.5% loss in under 7.8 s (the link alone needs 6.8); a 90 kB body on a connection that was idle for 20 s arrives within 5 ms of the link's limit; a sender configured for 10 Mb/s on a 2 Mb/s path gets over 86% of it as goodput and sends under 120% of it.
+
+## Fast links
+
+One connection carried 28 of 100 Mb/s. QUIC's pacer permits a burst of 2 ms, or 10 packets, and the network thread woke every 10 ms. The scheduler already paces, so the
+controller now reports a window above 32 bits, which turns QUIC's pacer off, while the connection is below its real window and has seen no congestion. Sent datagrams also shorten the wake
+interval, so bursts stay near 32 packets. Waking every millisecond instead was not built: it would lose throughput at each late wakeup.
+
+Goodput of `measure_single_connection`, one run each on a busy host, in Mb/s. Packet headers leave at most 95%.
+
+| Link, round trip | Before | After |
+|---|---:|---:|
+| 10 Mb/s, 200 ms | 9.6 | 9.5 |
+| 30 Mb/s, 200 ms | 11.4 | 28.6 |
+| 100 Mb/s, 10 ms | 86.7 | 94.9 |
+| 100 Mb/s, 200 ms | 27.3 | 95.4 |
+| 100 Mb/s, 300 ms, 0.05% loss | 25.0 | 81.8 |
+| 100 Mb/s into a path of 50, 100 ms | 35.5 | 45.3, with 3,349 lost packets instead of none |
+| 1,000 Mb/s, 30 ms | 285 | 745 |
+
+A whole node then met two more limits. It backfilled 60 MB from one peer at 100 Mb/s and 200 ms. The figure is the best 3 s, in IP bytes.
+
+| Change; each row adds to the one above | Mb/s |
+|---|---:|
+| None | 27.9 |
+| The pacer | 61.3 |
+| 1,250 outstanding requests instead of 128 | 82.6 to 84.7 |
+| Requests for 92% of the link beyond its first 10 Mb/s, instead of 86% | 91.0 to 91.6 |
