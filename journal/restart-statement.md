@@ -27,10 +27,10 @@ no pool has a record then, and [no local rule](bugs/lost-record-and-clock-step.m
 
 | Input | Rests on |
 |---|---|
-| The pool may sign before the first vote of its era | A clock that its peers have checked. The start time alone would not do, because a replaced machine can boot in 1970 |
+| The pool may sign before the first vote of its era | A clock that its peers have not outvoted, and that is within an hour of the era's start. A replaced machine can boot in 1970 |
 | A current certificate of a committee in which it has no seat | The same. Without it, a new pool with over 25% of stake would stop confirmation in its first epoch |
 | Its own signature on the statement, before the first slot | Its clock during that command. Without it, a late installation would need another restart |
-| The marker of `surge pool create` | The file's creation time. A plain marker would be restored with a backup of the keys |
+| The marker of `surge pool create` | The file's creation time and the keys. A plain marker would be restored with a backup of the keys |
 
 **Cost.** If over 25% of stake loses its records, confirmation stops until a restart at the tip. It used to continue, unsafely. A lost history that returns after the
 installation is no longer followed.
@@ -65,6 +65,16 @@ After each, every node had the expected status and history for every payment. Th
 
 Each command executes the store's unconfirmed blocks. On two pools that were stopped after 115 s at 2,000 tx/s, with about 130,000 unconfirmed transactions, each took 3.4 to 4.4 s and under 200 MiB (one run, optimized debug build, data in memory).
 The chain continued with its 3,186 pending transactions at one node, and a replay of 225,911 transactions found no violation.
+
+## What an independent test found
+
+| Fault | Cause | Change |
+|---|---|---|
+| 75% of stake could sign away a confirmed block, and no pool was asked for `--accept-history-loss` | `sign` compared the statement with the pool's finalized block, but the certificate that finalizes a block may reach one node only | It also compares the justified block, which 75% of stake has recorded before any node confirms it |
+| A pool without a record voted from the genesis after one start with an old date | One peer that reports the same time prevents `ClockDisagreement`, so "its peers have checked its clock" was too strong | The time must be within an hour of the era's start. That hour remains as a known issue |
+| The marker of `pool create` completed the record of keys from a backup that had replaced the new ones | It named no keys | It holds their hash |
+| `7a509e5` on an empty disk deleted the installed statement from the record, and kept the rest | Its decoder skips unknown fields | A record with a statement has another checksum |
+| The runbook's step for competing statements left the chain without a quorum | The pools that change are always over 25% of stake, and have deleted their records | The runbook adds a restart at the tip |
 
 ## Still open
 

@@ -50,10 +50,10 @@ impl SigningRecordFile {
             }
             result => result.map_err(|error| NodeError::in_file(&self.path, error))?,
         };
-        let content = bytes
-            .split_first_chunk()
-            .filter(|(checksum, content)| self.compute_checksum(content).0 == **checksum);
-        let record = content.and_then(|(_, content)| SigningRecord::from_bytes(content).ok());
+        let record = bytes.split_first_chunk().and_then(|(checksum, content)| {
+            let record = SigningRecord::from_bytes(content).ok()?;
+            (self.compute_checksum(&record, content).0 == *checksum).then_some(record)
+        });
         record.ok_or_else(|| {
             let cause = "the signing record is corrupt or belongs to another chain; delete it, and the pool votes again once one of its new blocks is justified";
             NodeError::in_file(&self.path, io::Error::other(cause))
@@ -77,15 +77,18 @@ impl SigningRecordFile {
         let content = record.to_bytes();
         files::replace_file(
             &self.path,
-            &[self.compute_checksum(&content).as_ref(), &content].concat(),
+            &[self.compute_checksum(record, &content).as_ref(), &content].concat(),
         )
     }
 
-    fn compute_checksum(&self, content: &[u8]) -> Hash32 {
-        Hash32::digest_parts(
-            "surge/signing-record",
-            &[self.genesis_hash.as_ref(), content],
-        )
+    /// An earlier release would delete the restart from `record` and return to era 0, so such a record
+    /// has a checksum that it refuses.
+    fn compute_checksum(&self, record: &SigningRecord, content: &[u8]) -> Hash32 {
+        let domain = match record.restart {
+            Some(_) => "surge/signing-record/restart",
+            None => "surge/signing-record",
+        };
+        Hash32::digest_parts(domain, &[self.genesis_hash.as_ref(), content])
     }
 
     /// Reads the record and writes it back, so that a node that could not update it does not start.
@@ -113,13 +116,16 @@ impl SigningRecordFile {
 
 /// Records that no node has run with the new `keys_file`, so that its first start needs no signing record.
 ///
-/// The marker holds its own creation time. A copy has another, so a backup of it has no effect.
+/// The marker holds a hash of its own creation time and of the keys. So a copy of it has no effect,
+/// and neither has the original once older keys replace the new ones.
 pub fn mark_keys_unused(keys_file: &Path) -> Result<(), NodeError> {
     let path = keys_file.with_added_extension(UNUSED_MARKER_EXTENSION);
     let write_marker = || {
+        let keys = fs::read(keys_file)?;
         // A file system without creation times gets a marker that has no effect.
         let time = fs::File::create(&path)?.metadata()?.created();
-        fs::write(&path, time.map(format_time).unwrap_or_default())
+        let content = time.map(|time| format_marker(time, &keys));
+        fs::write(&path, content.unwrap_or_default())
     };
     write_marker().map_err(|error| NodeError::in_file(&path, error))
 }
@@ -131,14 +137,16 @@ fn remove_unused_marker(keys_file: &Path) -> Option<SystemTime> {
         let (content, metadata) = (fs::read_to_string(&path)?, fs::metadata(&path)?);
         fs::remove_file(&path)?;
         fs::File::open(path.with_file_name("."))?.sync_all()?;
-        (metadata.created()).map(|time| (content == format_time(time)).then_some(time))
+        let keys = fs::read(keys_file)?;
+        (metadata.created()).map(|time| (content == format_marker(time, &keys)).then_some(time))
     };
     remove_marker().ok().flatten()
 }
 
-fn format_time(time: SystemTime) -> String {
-    let elapsed = time.duration_since(UNIX_EPOCH).unwrap_or_default();
-    elapsed.as_nanos().to_string()
+fn format_marker(creation_time: SystemTime, keys: &[u8]) -> String {
+    let elapsed = creation_time.duration_since(UNIX_EPOCH).unwrap_or_default();
+    let parts = [&elapsed.as_nanos().to_be_bytes(), keys];
+    Hash32::digest_parts("surge/unused-keys", &parts).to_string()
 }
 
 /// Moves the store to the era of `chain`. That happens at the start, so that it also covers a restore
@@ -190,6 +198,8 @@ pub(crate) fn check_stored_chain(
 
 #[cfg(test)]
 mod tests {
+    use surge_consensus::{ChainRule, testing::TestNetwork};
+
     use super::*;
 
     #[test]
@@ -217,6 +227,7 @@ mod tests {
             .map(|name| directory.path().join(name));
         let genesis_hash = Hash32::default();
         let file = SigningRecordFile { path, genesis_hash };
+        fs::write(&keys_file, "new keys").unwrap();
         mark_keys_unused(&keys_file).unwrap();
         // Creation times have the resolution of the kernel's tick.
         std::thread::sleep(std::time::Duration::from_millis(50));
@@ -241,6 +252,44 @@ mod tests {
                 .unwrap()
                 .has_unknown_votes
         );
+    }
+
+    #[test]
+    fn marker_does_not_apply_to_older_keys_that_replace_the_new_ones() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, keys_file] = ["record", "keys.json"].map(|name| directory.path().join(name));
+        let genesis_hash = Hash32::default();
+        let file = SigningRecordFile { path, genesis_hash };
+        fs::write(&keys_file, "new keys").unwrap();
+        mark_keys_unused(&keys_file).unwrap();
+        fs::write(&keys_file, "keys from a backup").unwrap();
+        let record = file.open_record(&keys_file, Timestamp(0)).unwrap();
+        assert!(record.has_unknown_votes);
+    }
+
+    /// An earlier release would delete the restart, and vote in era 0 with a record without certificates.
+    #[test]
+    fn only_a_record_without_a_restart_has_the_checksum_of_earlier_releases() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, genesis_hash) = (directory.path().join("record"), Hash32::default());
+        let file = SigningRecordFile { path, genesis_hash };
+        let network = TestNetwork::new(ChainRule::Pipelined, &[1_000_000_000]);
+        for restart in [
+            None,
+            Some(network.sign_restart(&network.genesis_block, 1, [0])),
+        ] {
+            let record = SigningRecord {
+                restart,
+                ..SigningRecord::default()
+            };
+            file.write_record(&record).unwrap();
+            assert_eq!(file.read_record().unwrap(), record);
+            let bytes = fs::read(&file.path).unwrap();
+            let (checksum, content) = bytes.split_first_chunk().unwrap();
+            let parts = [genesis_hash.as_ref(), content];
+            let is_accepted = Hash32::digest_parts("surge/signing-record", &parts).0 == *checksum;
+            assert_eq!(is_accepted, record.restart.is_none());
+        }
     }
 
     #[test]

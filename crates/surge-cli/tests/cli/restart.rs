@@ -4,6 +4,10 @@ use std::{fs, path::Path, process::Command};
 
 use rustix::process::Signal;
 use serde_json::Value;
+use surge_consensus::{testing::TestNetwork, *};
+use surge_crypto::Hash32;
+use surge_node::{NodeConfig, SigningRecordFile};
+use surge_protocol::finality::SigningRecord;
 use surge_testbed::driver::get_unix_time_s;
 
 use crate::{
@@ -157,8 +161,10 @@ fn runbook_restarts_the_chain_from_a_backup_and_every_node_replays_it() {
         get_json(&network.nodes[3], &lost_route)["status"] == "confirmed"
     });
     let lost_block = network.get_status(0)["confirmed"].clone();
-    let output = network.run_runbook_line(0, "surge restart create", 2);
-    assert!(output.contains("stop the node first"), "{output}");
+    for step in ["create", "sign", "install"] {
+        let output = network.run_runbook_line(0, &format!("surge restart {step}"), 2);
+        assert!(output.contains("stop the node first"), "{output}");
+    }
     drop(processes);
     for index in [0, 1, 2, 4] {
         fs::remove_dir_all(network.get_path(index, "data")).unwrap();
@@ -171,7 +177,7 @@ fn runbook_restarts_the_chain_from_a_backup_and_every_node_replays_it() {
         network.run_runbook_line(index, "surge restore", 0);
     }
     let output = network.run_failing_command(0, "create --start-time-s 1");
-    assert!(output.contains("later --start-time-s"), "{output}");
+    assert!(output.contains("but the current slot is"), "{output}");
     network.run_runbook_line(0, "surge restart create", 0);
     network.copy_file("statement.json", 0, 1..5);
     for index in 0..4 {
@@ -254,13 +260,57 @@ fn only_pool_restarts_twice_from_the_genesis_and_never_returns_to_the_first_rest
     assert!(output.contains("signs the statement of era"), "{output}");
 }
 
+#[test]
+fn start_time_in_milliseconds_is_refused() {
+    let arguments = format!("create --start-time-s {}", get_unix_time_s() * 1_000);
+    let output = Network::create(1).run_failing_command(0, &arguments);
+    assert!(output.contains("over 30 days"), "{output}");
+}
+
+/// The certificate that finalizes a justified block may have reached only another node.
+#[test]
+fn statement_that_discards_a_justified_block_needs_consent() {
+    let network = Network::create(1);
+    fs::remove_dir_all(network.get_path(0, "data")).unwrap();
+    let config = NodeConfig::load(&network.get_path(0, "config.toml")).unwrap();
+    let genesis: Genesis = surge_node::read_json(&config.genesis_file).unwrap();
+    let chain = genesis.build_config().unwrap();
+    let source = chain.get_era_checkpoint();
+    let target = Checkpoint {
+        round: 1,
+        block: BlockHash(Hash32([1; 32])),
+        height: 1,
+        ..source
+    };
+    let link = CheckpointLink {
+        source,
+        target,
+        nominee: None,
+    };
+    let signers = TestNetwork::new(ChainRule::Pipelined, &[1_000_000_000]);
+    let committee = &signers.genesis_block.praos.context().committee;
+    let certificate = signers.create_certificate(committee, VoteSubject::Checkpoint(link), [0]);
+    let record = SigningRecord {
+        certificates: vec![CheckpointCertificate { link, certificate }],
+        ..SigningRecord::default()
+    };
+    let file = SigningRecordFile::new(&config, &chain);
+    file.install_record(&config, &record).unwrap();
+
+    let output = network.run_runbook_line(0, "surge restart create", 0);
+    let error = network.run_failing_command(0, "sign --output out DIR/statement.json");
+    for text in [output, error] {
+        assert!(text.contains("another node may have confirmed"), "{text}");
+    }
+}
+
 /// Pool 3 has confirmed blocks that the restart discards.
 fn check_installation_guards(network: &Network) {
     let mut altered = network.workspace.read_json("net/node-3/restart.json");
     altered["statements"][0]["first_slot"] = 1_000_000.into();
     (network.workspace).write_file("altered.json", &altered.to_string());
     altered["statements"][0]["block"] = "00".repeat(32).into();
-    altered["statements"][0]["snapshot_index"] = 9.into();
+    altered["statements"][0]["snapshot_index"] = u64::MAX.into();
     (network.workspace).write_file("unknown.json", &altered.to_string());
     for (arguments, expected) in [
         ("--accept-history-loss unknown.json", "lacks the committee"),

@@ -3,11 +3,17 @@
 //! The pool may have voted from a source of any round, and its peers may all be behind. It votes
 //! again only from a source that is provably as new as each of those.
 
+use std::time::Duration;
+
 use surge_consensus::{BlockHash, ChainConfig, CheckpointLink, Header, Height, Timestamp};
 use surge_ledger::PoolId;
 
 use super::{get_committee, history_filter::is_in_view};
 use crate::ChainView;
+
+/// A clock that is further before the first slot of the era may have been reset. One peer that reports
+/// the same time prevents `ClockDisagreement`.
+const MAX_TIME_BEFORE_ERA: Duration = Duration::from_hours(1);
 
 #[derive(Debug)]
 pub(super) struct UnknownVotes {
@@ -32,7 +38,7 @@ impl UnknownVotes {
     }
 
     /// Returns whether no earlier vote of the pool has a source after the target of `justified`.
-    /// The node must be permitted to sign at `now`, so that its peers have checked its clock.
+    /// The node must be permitted to sign at `now`, so that its peers have not outvoted its clock.
     ///
     /// Only a justified own block shows that without the clock. The other two cases serve a pool
     /// whose first votes the quorum may need before it can justify a block: at the start of an era,
@@ -59,8 +65,9 @@ impl UnknownVotes {
                     .is_some_and(|committee| committee.find_seat(&pool_id).is_none())
         };
         // No pool votes in the round in which the era begins.
-        config.get_round_start(config.get_current_round(&view.confirmed, now))
-            <= config.get_slot_start(config.get_era_first_slot())
+        let era_start = config.get_slot_start(config.get_era_first_slot());
+        let round_start = config.get_round_start(config.get_current_round(&view.confirmed, now));
+        round_start <= era_start && era_start.duration_since(now) <= MAX_TIME_BEFORE_ERA
             || justified.is_some_and(|link| {
                 is_in_view(view, link.target)
                     && (has_own_block(link) || is_current_without_seat(link))

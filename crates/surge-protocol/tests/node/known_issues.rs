@@ -141,3 +141,18 @@ fn pool_with_an_old_disk_and_an_old_signing_record_casts_no_surrounding_vote() {
         "the pool voted from an older source"
     );
 }
+
+#[test]
+#[should_panic(expected = "the pool voted from an older source")]
+fn pool_without_a_record_and_with_a_clock_just_before_the_genesis_casts_no_surrounding_vote() {
+    let (mut harness, _) = create_confirmed_chain();
+    harness.run_rounds(1);
+    harness.signing_record = SigningRecord::with_unknown_votes();
+    harness.now = harness.network.config.start_time - std::time::Duration::from_secs(10);
+    harness.restart_node(false, ChainPoint::from(&*harness.network.genesis_block));
+    harness.run_for_ms(60_000);
+    assert!(
+        (harness.voted_links).is_sorted_by_key(|link| link.source.round),
+        "the pool voted from an older source"
+    );
+}

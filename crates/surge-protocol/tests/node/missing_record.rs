@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use surge_consensus::*;
-use surge_protocol::{ChainPoint, Event, Problem, finality::SigningRecord};
+use surge_protocol::{ChainPoint, Event, Problem, clock::ClockMessage, finality::SigningRecord};
 
 use crate::{
     confirmation::{certify_link, create_proof},
@@ -199,6 +199,50 @@ fn pool_that_may_sign_before_the_first_vote_of_its_era_needs_no_record() {
         harness.run_rounds(3);
         assert_eq!(!harness.voted_links.is_empty(), has_peer);
     }
+}
+
+/// A replaced machine can boot with any old date, and one peer that echoes it prevents `ClockDisagreement`.
+#[test]
+fn start_with_a_clock_long_before_the_era_does_not_complete_the_record() {
+    for has_restart in [false, true] {
+        let (mut harness, blocks) = create_confirmed_chain();
+        let mut tip = harness.network.genesis_block.clone();
+        let mut restart = None;
+        if has_restart {
+            tip = blocks[4].clone();
+            restart = Some(harness.restart_chain(&tip, true));
+            harness.confirm_new_block();
+        }
+        harness.signing_record = SigningRecord::with_unknown_votes();
+        if let Some(restart) = &restart {
+            harness.install_restart(restart);
+        }
+        let correct_time = harness.now;
+        harness.now = correct_time - Duration::from_hours(2);
+        harness.restart_node(has_restart, (&*tip).into());
+        harness.send_message(ClockMessage::Report(harness.now));
+        harness.run_for_ms(40_000);
+
+        harness.now = correct_time;
+        harness.voted_links.clear();
+        harness.restart_node(false, (&*tip).into());
+        harness.run_rounds(3);
+        assert_eq!(harness.voted_links, []);
+        assert!(harness.signing_record.has_unknown_votes);
+    }
+}
+
+#[test]
+fn pool_that_starts_long_before_the_genesis_needs_no_record() {
+    let (mut harness, _) = create_confirmed_chain();
+    let start_time = harness.network.config.start_time;
+    harness.signing_record = SigningRecord::with_unknown_votes();
+    harness.voted_links.clear();
+    harness.now = start_time - Duration::from_mins(62);
+    harness.restart_node(false, (&*harness.network.genesis_block).into());
+    harness.run_until(start_time);
+    harness.run_rounds(3);
+    assert!(!harness.voted_links.is_empty());
 }
 
 #[test]

@@ -146,6 +146,40 @@ fn restart_resumes_from_a_confirmed_block_that_has_no_stored_proof() {
 }
 
 #[test]
+fn restart_resumes_from_a_finalized_block_whose_stored_proof_has_a_lost_target() {
+    let LostHistory {
+        mut harness,
+        kept,
+        lost_proof,
+        ..
+    } = lose_history();
+    let mut link = harness.disk.finalized[&3].link;
+    link.target = Checkpoint {
+        round: link.target.round,
+        ..lost_proof.link.target
+    };
+    let proof = certify_link(&harness.network, link, 0..2);
+    harness.disk.finalized.insert(3, proof.clone());
+    harness.restart_chain(&kept[2], true);
+    harness.assert_votes_from(&kept[2]);
+    assert_eq!(harness.view.confirmed.hash, kept[2].hash);
+
+    // A store that has confirmed the block keeps its proof, and only that one.
+    harness.disk.finalized = [(3, proof.clone()), (13, lost_proof.clone())].into();
+    let mut recovered = RecoveredState {
+        finalized: Some(lost_proof),
+        ..RecoveredState::from_genesis(kept[2].clone())
+    };
+    let config = harness.network.config.clone();
+    let records = recovered.enter_era(&config, &harness.disk).unwrap();
+    harness.disk.write_records(records);
+    assert_eq!(harness.disk.finalized, [(3, proof)].into());
+    let record = SigningRecord::default();
+    let finality = Finality::new(config.clone(), None, &recovered, record, harness.now);
+    assert_eq!(finality.justified(), config.get_era_checkpoint());
+}
+
+#[test]
 fn store_that_has_confirmed_a_discarded_block_or_is_in_another_era_is_refused() {
     let (mut harness, blocks) = create_confirmed_chain();
     let (old_config, sibling) = (
@@ -431,9 +465,13 @@ fn neither_downtime_nor_isolation_nor_a_wrong_clock_ends_a_restart() {
         harness.run_rounds(3);
         harness.assert_votes_from(&blocks[4]);
         if case == 3 {
+            // The clock steps forward while the pool runs.
             harness.now += Duration::from_secs(480);
+            harness.run_rounds(3);
+            harness.voted_links.clear();
             harness.restart_node(true, tip);
             harness.run_rounds(3);
+            harness.assert_votes_from(&blocks[4]);
         }
         for _ in 0..3 {
             assert!(certify_last_vote(&mut harness).is_finalizing());

@@ -3,7 +3,7 @@
 mod files;
 mod stopped_node;
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use surge_consensus::{Certificate, ChainConfig, RestartStatement, SignedRestart, Timestamp, Vote};
@@ -14,6 +14,9 @@ use surge_protocol::finality::EraError;
 use super::operator::create_json;
 use files::{RestartFile, SignatureFile};
 use stopped_node::StoppedNode;
+
+/// Catches a start time in milliseconds, which would stop the chain until a second restart.
+const MAX_START_DELAY_DAYS: u64 = 30;
 
 #[derive(clap::Subcommand)]
 pub enum RestartCommand {
@@ -63,7 +66,7 @@ impl CreateCommand {
         let first_slot = chain.get_slot(Timestamp::from_secs(self.start_time_s));
         let block = node.select_block(self.height)?;
         let statement = RestartStatement::new(chain.get_era_id(), block, first_slot);
-        check_first_slot(&chain, &statement).context("choose a later --start-time-s")?;
+        check_first_slot(&chain, &statement).context("choose another --start-time-s")?;
         statements.push(statement);
         check_block_era(&node, &statements, &statement)?;
         let loss = node.describe_loss(&statements)?;
@@ -225,8 +228,9 @@ impl InstallCommand {
         let chain = node.chain.with_restarts(&restart.statements)?;
         // A store that has left the restarted chain has other committees from the second epoch on.
         let shared = chain.find_last_shared_block(node.find_store_era(&chain)?);
-        let is_shared =
-            shared.is_none_or(|shared| statement.snapshot_index <= shared.snapshot_index + 1);
+        let is_shared = shared.is_none_or(|shared| {
+            statement.snapshot_index.saturating_sub(1) <= shared.snapshot_index
+        });
         let committee = match node.check_block(&statement).context(file_name.clone())? {
             None if is_shared => node.find_committee(statement.snapshot_index)?,
             committee => committee,
@@ -299,6 +303,11 @@ fn check_first_slot(chain: &ChainConfig, statement: &RestartStatement) -> Result
     ensure!(
         first_slot > current_slot,
         "first_slot is {first_slot}, but the current slot is {current_slot}"
+    );
+    let max_time = get_time() + Duration::from_hours(24 * MAX_START_DELAY_DAYS);
+    ensure!(
+        first_slot <= chain.get_slot(max_time),
+        "first_slot is {first_slot}, which is over {MAX_START_DELAY_DAYS} days from now"
     );
     Ok(())
 }

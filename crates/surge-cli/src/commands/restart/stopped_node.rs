@@ -1,6 +1,7 @@
 //! The signing record and the blocks of a node that is not running.
 
 use std::{
+    cmp::{Ordering, Reverse},
     collections::BTreeMap,
     fs::{self, File},
     iter,
@@ -11,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use surge_consensus::{
-    AppliedBlock, BlockHash, ChainConfig, Committee, Genesis, Height, RestartError,
+    AppliedBlock, BlockHash, ChainConfig, Checkpoint, Committee, Genesis, Height, RestartError,
     RestartStatement,
 };
 use surge_node::{NodeConfig, SigningRecordFile, read_json};
@@ -161,10 +162,43 @@ impl StoppedNode {
         Ok(snapshot.map(|pools| Arc::new(Committee::new(&pools, committee_size))))
     }
 
-    /// Describes the blocks that the node knows as final, and that the restarts of `statements`
-    /// discard or may discard.
+    /// Describes the confirmed blocks that the restarts of `statements` discard or may discard.
     pub fn describe_loss(&self, statements: &[RestartStatement]) -> Result<Option<String>> {
         let chain = self.chain.with_restarts(statements)?;
+        Ok((self.describe_confirmed_loss(&chain)?).or(self.describe_justified_loss(&chain)?))
+    }
+
+    /// A block that any node has confirmed precedes the justified block of 75% of stake, but the
+    /// certificate that finalizes it may have reached none of those pools.
+    fn describe_justified_loss(&self, chain: &ChainConfig) -> Result<Option<String>> {
+        let targets = (self.record.certificates.iter()).map(|proof| proof.link.target);
+        let justified = targets.max_by_key(|target| target.round);
+        let shared = chain.find_last_shared_block(self.record.restarts().len());
+        let Some((Checkpoint { block, height, .. }, shared)) = justified.zip(shared) else {
+            return Ok(None);
+        };
+        let is_kept = height == 0 || self.find_kept_hash(shared, height)? == Some(block);
+        Ok((!is_kept).then(|| {
+            format!(
+                "the restart may discard block {block} at height {height}, which is justified, so another node may have confirmed it"
+            )
+        }))
+    }
+
+    /// Returns the hash at `height` of the chain that ends in the block of `shared`, if it is known.
+    fn find_kept_hash(
+        &self,
+        shared: &RestartStatement,
+        height: Height,
+    ) -> Result<Option<BlockHash>> {
+        match height.cmp(&shared.height) {
+            Ordering::Less => self.find_hash(shared.block, height),
+            Ordering::Equal => Ok(Some(shared.block)),
+            Ordering::Greater => Ok(None),
+        }
+    }
+
+    fn describe_confirmed_loss(&self, chain: &ChainConfig) -> Result<Option<String>> {
         let installed = self.record.restarts();
         let recorded = (self.record.find_finalized())
             .or(installed.last().map(RestartStatement::to_checkpoint))
@@ -173,9 +207,9 @@ impl StoppedNode {
                 hash: checkpoint.block,
             });
         let stored = ChainPoint::from(&*self.recovered.confirmed);
-        let mut points = vec![(stored, self.find_store_era(&chain)?)];
+        let mut points = vec![(stored, self.find_store_era(chain)?)];
         points.extend(recorded.map(|point| (point, installed.len())));
-        points.sort_by_key(|(point, _)| std::cmp::Reverse(point.height));
+        points.sort_by_key(|(point, _)| Reverse(point.height));
         for (ChainPoint { height, hash }, era_index) in points {
             let Some(shared) = chain.find_last_shared_block(era_index) else {
                 continue;
@@ -187,10 +221,7 @@ impl StoppedNode {
                     height - shared.height
                 )));
             }
-            let ancestor = match height == shared.height {
-                true => Some(shared.block),
-                false => self.find_hash(shared.block, height)?,
-            };
+            let ancestor = self.find_kept_hash(shared, height)?;
             let verb = match ancestor {
                 _ if height == 0 || ancestor == Some(hash) => continue,
                 Some(_) => "discards",
