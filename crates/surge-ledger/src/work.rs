@@ -41,6 +41,10 @@ const CONVERT_CONTEXT_BYTE: Work = 100;
 impl VerifiedTransaction {
     /// Returns the work of decoding the transaction and verifying its signatures.
     pub fn get_verification_work(&self) -> Work {
+        self.verification_work
+    }
+
+    pub(crate) fn compute_verification_work(&self) -> Work {
         let has_key_registration = matches!(
             self.stake_actions().last(),
             Some(StakeAction::UpdatePool {
@@ -56,6 +60,10 @@ impl VerifiedTransaction {
 
     /// Returns the work of applying the transaction, without what depends on resolved outputs.
     pub fn get_application_work(&self) -> Work {
+        self.application_work
+    }
+
+    pub(crate) fn compute_application_work(&self) -> Work {
         let returned = self
             .plutus()
             .and_then(|plutus| plutus.collateral_return.as_ref());

@@ -107,7 +107,7 @@ pub(crate) fn decode_transaction(
         plutus,
         v2_error: None,
     };
-    let transaction = VerifiedTransaction {
+    let mut transaction = VerifiedTransaction {
         id: envelope.compute_id(),
         bytes: bytes.clone(),
         fee: body.decode(body::FEE)?,
@@ -125,8 +125,12 @@ pub(crate) fn decode_transaction(
             .into(),
         network_id: body.decode_optional(body::NETWORK_ID)?,
         extras: (extras != NO_EXTRAS).then(|| Box::new(extras)),
+        verification_work: 0,
+        application_work: 0,
         v1_error: OnceLock::new(),
     };
+    transaction.verification_work = transaction.compute_verification_work();
+    transaction.application_work = transaction.compute_application_work();
     Ok((transaction, witnesses.signatures))
 }
 

@@ -53,6 +53,9 @@ pub struct VerifiedTransaction {
     pub(crate) content_bytes: u16,
     pub(crate) network_id: Option<u8>,
     extras: Option<Box<Extras>>,
+    /// Stored, because every node reads both several times, and computing them reads other allocations.
+    pub(crate) verification_work: crate::Work,
+    pub(crate) application_work: crate::Work,
     /// Why protocol version 1 does not decode it. Only a chain at that version computes this.
     v1_error: OnceLock<Option<Box<TransactionError>>>,
 }

@@ -22,7 +22,8 @@ impl VoteCache {
         }
     }
 
-    pub(super) fn insert(&self, digest: Hash32, valid_votes: Vec<Vote>) {
+    /// Records votes that are valid for the signing digest `digest`.
+    pub fn insert(&self, digest: Hash32, valid_votes: Vec<Vote>) {
         let mut subjects = self.lock();
         subjects.entry(digest).or_default().extend(valid_votes);
         if subjects.len() > MAX_CACHED_SUBJECTS {

@@ -392,6 +392,10 @@ impl Host<'_> {
                 records,
                 is_urgent,
             } => {
+                if self.audit.is_some() {
+                    let era_id = self.world.config.get_era_id();
+                    self.world.jobs.share_own_votes(&era_id, &records);
+                }
                 if let ([Record::Signed { .. }], false) = (&records[..], is_urgent) {
                     self.log_signature(process, ticket, records.clone());
                 }

@@ -8,8 +8,11 @@ use std::{
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use surge_consensus::Timestamp;
-use surge_crypto::Hash32;
-use surge_protocol::{Job, JobContext, JobResult, Store, votes::VoteCache};
+use surge_crypto::{Hash32, codec};
+use surge_protocol::{
+    Job, JobContext, JobResult, Record, SignedKind, Store,
+    votes::{VoteCache, VoteMessage},
+};
 
 /// A result that no node has used for this long is evicted. A late node then computes it again.
 const RESULT_LIFETIME: Duration = Duration::from_secs(120);
@@ -46,6 +49,23 @@ impl JobRunner {
         match job.key.and_then(|key| self.get_cell(now, key)) {
             Some(cell) => cell.get_or_init(|| job.run(&context)).clone(),
             None => job.run(&context),
+        }
+    }
+
+    /// Takes the votes that an honest pool signs in `records` as valid, which saves a pairing at each
+    /// of their first receivers. Every certificate is still verified.
+    pub fn share_own_votes(&self, era_id: &Hash32, records: &[Record]) {
+        for record in records.iter().filter(|_| !self.shards.is_empty()) {
+            if let Record::Signed {
+                kind: SignedKind::Vote,
+                bytes,
+                ..
+            } = record
+                && let Ok(VoteMessage::OwnVote { subject, vote }) = codec::decode(bytes)
+            {
+                self.vote_cache
+                    .insert(subject.compute_digest(era_id), vec![vote]);
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use std::{
     },
 };
 
-use foldhash::fast::RandomState;
+use foldhash::{HashMap, fast::RandomState};
 use imbl::{OrdMap, OrdSet};
 use surge_consensus::{BundleHash, Timestamp, VerifiedBundle};
 use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
@@ -97,20 +97,49 @@ impl Group {
 /// A group's sequence number, and a transaction's index in that group.
 pub(super) type Location = (u64, usize);
 
+/// The lowest location of each hash.
+#[derive(Clone, Debug)]
+enum FirstLocations {
+    /// A clone shares the contents.
+    Persistent(PersistentMap<u64, Location>),
+    /// An update has one cache miss instead of one per level.
+    Flat(HashMap<u64, Location>),
+}
+
+/// Evaluates `$body` with `$map` bound to either variant's map.
+macro_rules! with_map {
+    ($first:expr, $map:ident => $body:expr) => {
+        match $first {
+            FirstLocations::Persistent($map) => $body,
+            FirstLocations::Flat($map) => $body,
+        }
+    };
+}
+
 /// Locations by the hash of a key. Nearly every key has one, but a faulty pool can give it very many.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 struct LocationMap {
-    first: PersistentMap<u64, Location>,
+    first: FirstLocations,
     later: OrdSet<(u64, Location)>,
 }
 
 impl LocationMap {
+    fn new(is_persistent: bool) -> Self {
+        Self {
+            first: match is_persistent {
+                true => FirstLocations::Persistent(PersistentMap::default()),
+                false => FirstLocations::Flat(HashMap::default()),
+            },
+            later: OrdSet::new(),
+        }
+    }
+
     fn len(&self) -> usize {
-        self.first.len() + self.later.len()
+        with_map!(&self.first, map => map.len()) + self.later.len()
     }
 
     fn insert_location(&mut self, (hash, location): (u64, Location)) {
-        let first = self.first.entry(hash).or_insert(location);
+        let first = with_map!(&mut self.first, map => map.entry(hash).or_insert(location));
         if *first != location {
             self.later.insert((hash, location.max(*first)));
             *first = location.min(*first);
@@ -119,11 +148,11 @@ impl LocationMap {
 
     fn remove_location(&mut self, (hash, location): (u64, Location)) {
         if self.later.remove(&(hash, location)).is_none() {
-            self.first.remove(&hash);
+            with_map!(&mut self.first, map => map.remove(&hash));
             let next = self.iter_locations(hash).next();
             if let Some(next) = next {
                 self.later.remove(&(hash, next));
-                self.first.insert(hash, next);
+                with_map!(&mut self.first, map => map.insert(hash, next));
             }
         }
     }
@@ -132,7 +161,8 @@ impl LocationMap {
     fn iter_locations(&self, hash: u64) -> impl Iterator<Item = Location> {
         let keys = (hash, (0, 0))..=(hash, (u64::MAX, usize::MAX));
         let later = std::iter::once(keys).flat_map(|keys| self.later.range(keys));
-        (self.first.get(&hash).into_iter())
+        with_map!(&self.first, map => map.get(&hash))
+            .into_iter()
             .chain(later.map(|(_, location)| location))
             .copied()
     }
@@ -144,15 +174,17 @@ struct LazyIndex<Key> {
     /// Returns a transaction's key with the given index.
     get_key: fn(&VerifiedTransaction, usize) -> Option<Key>,
     hasher: RandomState,
+    is_persistent: bool,
     entries: OnceLock<LocationMap>,
     /// Insertions since the last lookup in this index or in a clone.
     unread_count: Arc<AtomicUsize>,
 }
 
 impl<Key: Hash> LazyIndex<Key> {
-    fn new(get_key: fn(&VerifiedTransaction, usize) -> Option<Key>) -> Self {
+    fn new(is_persistent: bool, get_key: fn(&VerifiedTransaction, usize) -> Option<Key>) -> Self {
         Self {
             get_key,
+            is_persistent,
             hasher: RandomState::default(),
             entries: OnceLock::new(),
             unread_count: Arc::default(),
@@ -197,7 +229,7 @@ impl<Key: Hash> LazyIndex<Key> {
     fn get_entries(&self, groups: &OrdMap<u64, Group>) -> &LocationMap {
         self.unread_count.store(0, Ordering::Relaxed);
         self.entries.get_or_init(|| {
-            let mut entries = LocationMap::default();
+            let mut entries = LocationMap::new(self.is_persistent);
             (groups.iter())
                 .flat_map(|(sequence, group)| {
                     self.iter_entries(*sequence, group, group.uncommitted)
@@ -227,17 +259,20 @@ pub(in crate::mempool) struct BundleIndex {
     by_input: LazyIndex<OutputReference>,
 }
 
-impl Default for BundleIndex {
-    fn default() -> Self {
+impl BundleIndex {
+    /// Cloning the index costs O(1) only if it `is_persistent`, which makes updates slower.
+    pub fn new(is_persistent: bool) -> Self {
         Self {
             groups: OrdMap::new(),
-            by_id: LazyIndex::new(|transaction, index| (index == 0).then(|| transaction.id())),
-            by_input: LazyIndex::new(|transaction, index| transaction.inputs().get(index).copied()),
+            by_id: LazyIndex::new(is_persistent, |transaction, index| {
+                (index == 0).then(|| transaction.id())
+            }),
+            by_input: LazyIndex::new(is_persistent, |transaction, index| {
+                transaction.inputs().get(index).copied()
+            }),
         }
     }
-}
 
-impl BundleIndex {
     pub fn apply_change(&mut self, (sequence, new): GroupChange) {
         let old = self.groups.get(&sequence);
         self.by_id.replace_group(sequence, old, new.as_ref());

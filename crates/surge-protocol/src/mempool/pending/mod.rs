@@ -133,7 +133,7 @@ impl PendingView {
             spenders: PersistentMap::default(),
             unreadable_spenders: Arc::default(),
             readers: ReaderIndex::default(),
-            bundles: BundleIndex::default(),
+            bundles: BundleIndex::new(true),
             is_complete: true,
         }
     }

@@ -84,7 +84,7 @@ impl BundlePool {
             is_lane_stalled: false,
             last_certificate_time: Timestamp::default(),
             rolled_back: VecDeque::new(),
-            index: BundleIndex::default(),
+            index: BundleIndex::new(false),
             unpublished_changes: Vec::new(),
             dropped_hashes: IndexSet::new(),
         }
