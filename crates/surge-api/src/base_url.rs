@@ -12,11 +12,16 @@ use super::types::REFERENCE_ORDER_PREFIX;
 #[derive(Clone, Default)]
 pub struct BaseUrlOptions {
     pub token: Option<Vec<u8>>,
-    /// Up to this fee per byte, Blockfrost's parameters have the recommended fee instead of the minimum.
+    /// Up to this fee per byte, the protocol parameters have the recommended fee instead of the minimum.
     pub max_fee_per_byte: u64,
     /// Whether lists of outputs reflect this node's pending transactions.
     pub includes_pending: bool,
     pub listing_order: ListingOrder,
+}
+
+/// No slash need follow the segment, because Ogmios's clients request the base URL itself.
+fn find_segment_end(path: &str) -> usize {
+    path.find(['/', '?']).unwrap_or(path.len())
 }
 
 /// Moves the options from the path of `request` to its extensions. It must run before routing.
@@ -24,13 +29,12 @@ pub fn extract_options(mut request: Request) -> Request {
     let (uri, mut options) = (request.uri().clone(), BaseUrlOptions::default());
     let mut path = uri.path_and_query().map_or("/", |path| path.as_str());
     if let Some(rest) = path.strip_prefix("/token/") {
-        // Ogmios's clients request the base URL itself.
-        let end = rest.find(['/', '?']).unwrap_or(rest.len());
+        let end = find_segment_end(rest);
         options.token = Some(percent_decode_str(&rest[..end]).collect());
         path = &rest[end..];
     }
     if let Some(rest) = path.strip_prefix("/fee-limit/")
-        && let Some(end) = rest.find('/')
+        && let end = find_segment_end(rest)
         && let Ok(limit) = rest[..end].parse()
     {
         (options.max_fee_per_byte, path) = (limit, &rest[end..]);

@@ -11,6 +11,14 @@ use crate::types::Fees;
 /// Size of a transaction with one input, one output and one signature.
 const MIN_PAYMENT_BYTES: u64 = 190;
 
+impl Fees {
+    /// Returns the part of the recommended surplus that keeps the fee within `max_fee_per_byte`.
+    pub(crate) fn limit_surplus(&self, max_fee_per_byte: u64) -> u64 {
+        (self.recommended_surplus_per_byte)
+            .min(max_fee_per_byte.saturating_sub(self.min_fee_per_byte))
+    }
+}
+
 impl ApiState {
     pub(crate) fn get_fees(&self) -> ApiResult<Fees> {
         let parameters = &self.get_epoch_context()?.parameters.ledger;

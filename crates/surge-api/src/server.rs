@@ -25,7 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::access::{AccessControl, Client, run_authorized};
-use super::base_url::extract_options;
+use super::base_url::{BaseUrlOptions, extract_options};
 use super::connections::{Connection, ConnectionTable, MAX_CLOSING_COUNT};
 use super::error::{ApiError, ApiResult};
 use super::metrics::WEBSOCKET_ROUTE;
@@ -167,6 +167,8 @@ impl RequestHandler {
             .map_err(|error| ApiError::bad_request(error.body_text()))?;
         let caller = Caller {
             options,
+            max_fee_per_byte: (request.extensions().get::<BaseUrlOptions>())
+                .map_or(0, |options| options.max_fee_per_byte),
             state: self.state.clone(),
             submitter: self.fast_path.submitter.clone(),
             quota: self.fast_path.quotas.get_quota(client.id),

@@ -80,8 +80,7 @@ pub async fn describe_parameters(
 
 /// Raises the prices by the recommended surplus, so that an SDK's minimum fee includes it.
 fn add_surplus(parameters: &mut Value, fees: &Fees, max_fee_per_byte: u64) {
-    let surplus = (fees.recommended_surplus_per_byte)
-        .min(max_fee_per_byte.saturating_sub(fees.min_fee_per_byte));
+    let surplus = fees.limit_surplus(max_fee_per_byte);
     if let Some(price) = parameters["price_step"].as_f64().filter(|_| surplus > 0) {
         parameters["price_step"] = (price + surplus as f64 / fees.steps_per_byte as f64).into();
         parameters["min_fee_a"] = (fees.min_fee_per_byte + surplus).into();

@@ -18,7 +18,8 @@ use super::format::{
     get_credential_origin,
 };
 use super::parameters::{
-    describe_era_start, describe_eras, describe_genesis, describe_parameters, describe_start_time,
+    add_surplus, describe_era_start, describe_eras, describe_genesis, describe_parameters,
+    describe_start_time,
 };
 use super::rpc::{Method, Parameters, RpcError, RpcResult};
 use super::session::Caller;
@@ -82,6 +83,7 @@ pub async fn run_query(
     parameters: &Parameters,
 ) -> RpcResult {
     let (parameters, client) = (parameters.clone(), caller.client.clone());
+    let max_fee_per_byte = caller.max_fee_per_byte;
     let class = match method {
         Method::Utxo => QueryClass::Address,
         Method::RewardAccountSummaries | Method::StakePools | Method::LiveStakeDistribution => {
@@ -105,7 +107,14 @@ pub async fn run_query(
                 json!({"treasury": Ada::new(0), "reserves": Ada::new(0)})
             }
             Method::Epoch => get_state()?.context.epoch.into(),
-            Method::ProtocolParameters => describe_parameters(&get_state()?.context.parameters),
+            Method::ProtocolParameters => {
+                let fees = chain.state.get_fees()?;
+                describe_parameters(&add_surplus(
+                    &get_state()?.context.parameters,
+                    &fees,
+                    max_fee_per_byte,
+                ))
+            }
             Method::EraSummaries => {
                 let state = get_state()?;
                 describe_eras(config, &state.context.parameters, state.slot)

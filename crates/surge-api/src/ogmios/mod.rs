@@ -30,6 +30,7 @@ pub use submission::describe_budgets;
 use self::rpc::{Request, RpcError};
 use self::session::Session;
 use super::access::Client;
+use super::base_url::BaseUrlOptions;
 use super::error::ApiResult;
 use super::routes::SharedState;
 use super::state::QueryClass;
@@ -42,6 +43,7 @@ pub async fn call_method(
     State(state): SharedState,
     State(submitter): State<Submitter>,
     Extension(client): Extension<Client>,
+    Extension(options): Extension<BaseUrlOptions>,
     body: Bytes,
 ) -> ApiResult<Response> {
     let quota = state.get_request_quota();
@@ -51,6 +53,7 @@ pub async fn call_method(
         client,
         quota: quota.clone(),
         options: Default::default(),
+        max_fee_per_byte: options.max_fee_per_byte,
     });
     let request = Request::parse(&body);
     let result = session.handle_request(&request).await;

@@ -13,6 +13,7 @@ use super::format::{Ada, Units, format_ratio, format_time, get_language_name, ge
 use crate::ApiState;
 use crate::era::{EraHorizon, get_network_magic};
 use crate::state::to_unix_ms;
+use crate::types::Fees;
 
 /// Byron to Babbage.
 const EMPTY_ERA_COUNT: usize = 6;
@@ -25,6 +26,20 @@ fn merge_objects<const N: usize>(objects: [Value; N]) -> Value {
         _ => Map::new(),
     });
     fields.collect()
+}
+
+/// Raises the prices by the recommended surplus, so that an SDK's minimum fee includes it.
+pub fn add_surplus(parameters: &Parameters, fees: &Fees, max_fee_per_byte: u64) -> Parameters {
+    let (mut parameters, surplus) = (parameters.clone(), fees.limit_surplus(max_fee_per_byte));
+    let ledger = &mut parameters.ledger;
+    ledger.fee_per_byte = ledger.fee_per_byte.saturating_add(surplus);
+    if let Some(execution) = &mut ledger.execution {
+        let price = surplus
+            .saturating_mul(EX_UNIT_PRICE_DENOMINATOR)
+            .div_ceil(fees.steps_per_byte);
+        execution.step_price = execution.step_price.saturating_add(price);
+    }
+    parameters
 }
 
 pub fn describe_parameters(parameters: &Parameters) -> Value {

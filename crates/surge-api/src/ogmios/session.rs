@@ -35,6 +35,8 @@ pub struct Caller {
     pub client: Client,
     pub quota: ClientQuota,
     pub options: SocketOptions,
+    /// That of the base URL, or 0.
+    pub max_fee_per_byte: u64,
 }
 
 impl Caller {

@@ -221,3 +221,34 @@ async fn a_mempool_snapshot_is_constant_and_the_next_one_differs() {
         4000
     );
 }
+
+#[tokio::test]
+async fn a_fee_limit_adds_the_price_to_the_parameters() {
+    let fixture = Fixture::start().await;
+    let surplus = surge_protocol::Metric::new("mempool_surplus_per_byte", "", 1_000);
+    fixture.metrics.set_protocol_metrics(vec![surplus]);
+    let method = "queryLedgerState/protocolParameters";
+    for (prefix, expected) in [
+        ("", 44),
+        ("/fee-limit/500", 500),
+        ("/fee-limit/5000", 1_044),
+    ] {
+        let mut socket = Socket::try_connect(&fixture, prefix).await.unwrap();
+        let parameters = socket.get_result(method, NO_PARAMETERS).await;
+        assert_eq!(parameters["minFeeCoefficient"], expected);
+        let request = fixture
+            .begin_request(Method::POST, prefix)
+            .json(&create_request(method, NO_PARAMETERS));
+        assert_eq!(send_request(request).await.1["result"], parameters);
+        let (numerator, denominator) = parameters["scriptExecutionPrices"]["cpu"]
+            .as_str()
+            .unwrap()
+            .split_once('/')
+            .unwrap();
+        let price = numerator.parse::<f64>().unwrap() / denominator.parse::<f64>().unwrap();
+        let blockfrost = fixture
+            .get_json(&format!("{prefix}/api/v0/epochs/latest/parameters"))
+            .await;
+        assert!((price - blockfrost["price_step"].as_f64().unwrap()).abs() < 1e-12);
+    }
+}
