@@ -54,8 +54,9 @@ impl Socket {
     }
 
     async fn read_message(&mut self) -> Message {
+        let deadline = tokio::time::Instant::now() + RESPONSE_TIMEOUT;
         loop {
-            let message = tokio::time::timeout(RESPONSE_TIMEOUT, self.0.next()).await;
+            let message = tokio::time::timeout_at(deadline, self.0.next()).await;
             match message.unwrap().unwrap().unwrap() {
                 Message::Ping(_) => {}
                 message => return message,
