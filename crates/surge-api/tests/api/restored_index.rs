@@ -167,8 +167,12 @@ impl Fixture {
         let outputs = self.view.confirmed.ledger.iter_outputs();
         let owners = outputs.map(|(reference, output)| (reference, output.address()));
         legacy.set_base(0, owners).unwrap();
+        let credential =
+            surge_crypto::codec::encode(&self.network.wallet_address.payment_credential());
+        let certificate_term = surge_crypto::Hash28::digest(&[&credential[..], &[13]].concat());
         for height in 1..=self.view.confirmed.height {
             let mut postings = current.get_block_postings(height).unwrap();
+            postings.retain(|posting| posting.term != certificate_term);
             for amount in postings.iter_mut().flat_map(|posting| &mut posting.amount) {
                 amount.token_metadata = None;
             }
