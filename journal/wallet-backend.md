@@ -26,6 +26,9 @@ by a header, so only its 425 has that body.
 Raising `min_fee_a` for everyone would make each unattended wallet pay any price, and would misreport a
 protocol parameter. The base URL `/fee-limit/N` asks for the price and bounds it.
 
+In an overload of two real nodes, Lucid's payment of 166,029 lovelace was refused with a recommended fee of 192,465.
+Under `/fee-limit/5000` the same code paid 193,133 and was admitted.
+
 ## What the clients showed
 
 - The wallet reads a cost model with `Object.values`. JavaScript puts the keys `100` and above before
