@@ -18,7 +18,7 @@ version. A domain that operators install needs no activation, and era 0 signs as
 | What confirms the blocks before the restart | The statement, through their parent hashes | The old era's proofs, for the same reason. The cost is that a replay checks a state hash only at the restart block |
 | Which era an EB certificate has | That of the committing block | That of its announcement: a new block could commit an EB whose data is lost, and stop the chain |
 | A store above the restart block | It is renamed, and the node syncs again with its admissions | A rollback needs undo records, which no other feature does |
-| A client's event stream across lost blocks | 400, by an era number in the event id | The existing rollback to the client's last confirmation: it silently skipped the new blocks below that height |
+| A client's event stream across lost blocks | 400, by the era id in the event id | The existing rollback to the client's last confirmation: it silently skipped the new blocks below that height |
 
 ## A pool without a signing record
 
@@ -74,6 +74,7 @@ The chain continued with its 3,186 pending transactions at one node, and a repla
 | A pool without a record voted from the genesis after one start with an old date | One peer that reports the same time prevents `ClockDisagreement`, so "its peers have checked its clock" was too strong | The time must be within an hour of the era's start. That hour remains as a known issue |
 | The marker of `pool create` completed the record of keys from a backup that had replaced the new ones | It named no keys | It holds their hash |
 | `7a509e5` on an empty disk deleted the installed statement from the record, and kept the rest | Its decoder skips unknown fields | A record with a statement has another checksum |
+| An event stream resumed across undone blocks: from a competing statement's era, or after a second restart that returned to the lost history | The event id had the era's number, and only the later statement's height was compared | It has the era's id, and the earlier statement's height counts too |
 | The runbook's step for competing statements left the chain without a quorum | The pools that change are always over 25% of stake, and have deleted their records | The runbook adds a restart at the tip |
 
 ## Still open

@@ -5,7 +5,8 @@
 
 use std::{fmt, str::FromStr};
 
-use surge_consensus::{BlockHash, ChainConfig, Height};
+use surge_consensus::{BlockHash, ChainConfig, Height, RestartStatement};
+use surge_crypto::Hash32;
 use surge_protocol::ChainView;
 
 use super::types::BlockPoint;
@@ -53,8 +54,8 @@ pub struct Cursor {
     hash: BlockHash,
     /// The client has requested no event about a lower block.
     min_height: Height,
-    /// The number of restart statements that the chain had for the client.
-    era_index: usize,
+    /// The era in which the client got its last event. `None` stands for era 0.
+    era_id: Option<Hash32>,
 }
 
 impl Cursor {
@@ -65,14 +66,14 @@ impl Cursor {
             height: confirmed.height,
             hash: confirmed.hash,
             min_height,
-            era_index: 0,
+            era_id: None,
         }
     }
 
     /// Marks a new cursor as one of the current era of `config`.
     pub fn with_era(self, config: &ChainConfig) -> Self {
         Self {
-            era_index: config.restarts().len(),
+            era_id: (config.restarts().last()).map(RestartStatement::compute_era_id),
             ..self
         }
     }
@@ -80,14 +81,18 @@ impl Cursor {
     /// Moves a client's cursor to the current era. Fails if a restart has undone a block that the
     /// client knows as confirmed, because no event can express that.
     pub fn enter_era(self, config: &ChainConfig) -> Result<Self, String> {
-        match config.find_last_shared_block(self.era_index) {
-            _ if self.era_index > config.restarts().len() => {
-                Err("Last-Event-ID is from after a restart that this node has not installed".into())
-            }
-            Some(shared) if self.confirmed_height > shared.height => Err(format!(
-                "a restart of the chain has undone the confirmed blocks above height {}; discard them, and subscribe with from_height={} and without Last-Event-ID",
-                shared.height,
-                shared.height + 1
+        let era_index = (config.find_era_index(self.era_id.unwrap_or(config.genesis_hash)))
+            .ok_or("Last-Event-ID is from after a restart that this node has not installed")?;
+        let shared_height = config.find_last_shared_block(era_index).map(|shared| {
+            // A block that precedes the client's era is not on its chain above that era's own restart block.
+            let restarts = config.restarts().iter().take(era_index);
+            let undone = restarts.filter(|restart| shared.slot < restart.first_slot);
+            undone.fold(shared.height, |height, restart| height.min(restart.height))
+        });
+        match shared_height {
+            Some(height) if self.confirmed_height > height => Err(format!(
+                "a restart of the chain has undone the confirmed blocks above height {height}; discard them, and subscribe with from_height={} and without Last-Event-ID",
+                height + 1
             )),
             _ => Ok(self.with_era(config)),
         }
@@ -127,7 +132,7 @@ impl Cursor {
             .min(chain.view().confirmed.height);
         if self.height < last_omitted {
             *self = Self {
-                era_index: self.era_index,
+                era_id: self.era_id,
                 ..Self::new(chain.get_point(last_omitted)?, self.min_height)
             };
         }
@@ -206,8 +211,8 @@ impl fmt::Display for Cursor {
         if self.min_height.saturating_sub(1) > self.confirmed_height {
             write!(formatter, "-{}", self.min_height)?;
         }
-        if self.era_index > 0 {
-            write!(formatter, "@{}", self.era_index)?;
+        if let Some(era_id) = self.era_id {
+            write!(formatter, "@{era_id}")?;
         }
         Ok(())
     }
@@ -217,18 +222,69 @@ impl FromStr for Cursor {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let (position, era_index) = text.split_once('@').unwrap_or((text, "0"));
+        let (position, era_id) = text.split_once('@').unzip();
         let parse_parts = |mut parts: std::str::SplitN<'_, char>| {
             let cursor = Self {
                 confirmed_height: parts.next()?.parse().ok()?,
                 height: parts.next()?.parse().ok()?,
                 hash: parts.next()?.parse().ok()?,
                 min_height: parts.next().unwrap_or("0").parse().ok()?,
-                era_index: era_index.parse().ok()?,
+                era_id: era_id.map(str::parse).transpose().ok()?,
             };
             (cursor.confirmed_height <= cursor.height).then_some(cursor)
         };
-        parse_parts(position.splitn(4, '-'))
+        parse_parts(position.unwrap_or(text).splitn(4, '-'))
             .ok_or_else(|| format!("Last-Event-ID `{text}` is not the id of an event"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use surge_consensus::{ChainRule, testing::TestNetwork};
+
+    use super::*;
+
+    /// Each restart is the height and the slot of its block, and its first slot.
+    fn create_config(restarts: &[(Height, u64, u64)]) -> Arc<ChainConfig> {
+        let network = TestNetwork::new(ChainRule::Pipelined, &[1_000_000_000]);
+        let create_next = |config: Arc<ChainConfig>, &(height, slot, first_slot)| {
+            let statement = RestartStatement {
+                height,
+                slot,
+                ..RestartStatement::new(config.get_era_id(), &network.genesis_block, first_slot)
+            };
+            let statements = [config.restarts(), &[statement]].concat();
+            config.with_restarts(&statements).unwrap()
+        };
+        restarts.iter().fold(network.config.clone(), create_next)
+    }
+
+    /// Resumes the event id of a client that has confirmed `height` in the era of `client`.
+    fn resume_stream(client: &ChainConfig, height: Height, node: &ChainConfig) -> Option<String> {
+        let cursor: Cursor = (format!("{height}-{height}-{}", "00".repeat(32)).parse()).unwrap();
+        let cursor: Cursor = cursor.with_era(client).to_string().parse().unwrap();
+        cursor.enter_era(node).err()
+    }
+
+    #[test]
+    fn cursor_of_a_competing_restart_is_refused() {
+        let [client, node] = [7, 5].map(|height| create_config(&[(height, 70, 200)]));
+        assert_eq!(resume_stream(&client, 7, &client), None);
+        let error = resume_stream(&client, 7, &node).unwrap();
+        assert!(error.contains("has not installed"), "{error}");
+    }
+
+    #[test]
+    fn restart_that_returns_to_a_lost_block_undoes_the_era_in_between() {
+        let first = (5, 50, 200);
+        let client = create_config(&[first]);
+        let node = create_config(&[first, (13, 130, 400)]);
+        assert_eq!(resume_stream(&client, 5, &node), None);
+        let error = resume_stream(&client, 10, &node).unwrap();
+        assert!(error.contains("above height 5"), "{error}");
+        let later_node = create_config(&[first, (13, 330, 400)]);
+        assert_eq!(resume_stream(&client, 10, &later_node), None);
     }
 }
