@@ -29,6 +29,7 @@ peer that it drew by stake, at most every 2 s.
 | The slowest of 240 returns after 25 s | 81 s, of which 25 s were the next partition | 17 s |
 | 120 s of the default surge, 20 of 100 nodes | 29-32 s | 29-32 s |
 | The same with a minimum gap of 1 s | | 34-38 s |
+| The same, 40 of 200 nodes | | 32-34 s |
 
 The link is full from the second second on. With the gap, the first 7 s go to headers, and to new bundles that the node cannot use yet.
 
