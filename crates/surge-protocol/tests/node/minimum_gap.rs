@@ -152,3 +152,39 @@ fn view_moves_to_a_preferred_sibling_in_one_step_unless_its_execution_is_late() 
         matches!(message, ChainMessage::Tip(tip) if tip.hash == winner.header.hash())
     }));
 }
+
+#[test]
+fn leader_forges_if_an_earlier_sibling_ends_the_gap_after_its_draft_was_due() {
+    let mut harness = Harness::with_stakes(ChainRule::Pipelined, [970, 1, 1, 28], |genesis| {
+        genesis.consensus.set_min_gap(GAP_SLOTS)
+    });
+    let (config, keys) = (
+        harness.network.config.clone(),
+        harness.network.get_pool_keys(3),
+    );
+    let (slot, earlier, later) = loop {
+        let (parent, first_slot) = (harness.get_tip(), config.get_slot(harness.now) + 1);
+        let context = parent.praos.context();
+        let is_leader = |&slot: &u64| {
+            evaluate_leadership(&config, context, &keys.pool_id, &keys.vrf, slot).is_some()
+        };
+        let slot = (first_slot..).find(is_leader).unwrap();
+        let [earlier, later] = [2 * GAP_SLOTS, GAP_SLOTS - 1].map(|lead_slots| {
+            let content = BlockContent {
+                min_slot: slot.saturating_sub(lead_slots),
+                ..BlockContent::default()
+            };
+            harness.forge_block(&parent, content)
+        });
+        if earlier.header.slot + GAP_SLOTS <= slot && later.header.slot + 3 <= slot {
+            break (slot, earlier, later);
+        }
+        harness.run_until(config.get_slot_start(slot + 2));
+    };
+    harness.send_block(&later);
+    harness.run_until(config.get_slot_start(slot) - Duration::from_millis(50));
+    assert_eq!(harness.get_tip().hash, later.header.hash());
+    harness.send_block(&earlier);
+    let tip = harness.get_tip().header.clone().unwrap();
+    assert_eq!((tip.slot, tip.parent_hash), (slot, earlier.header.hash()));
+}
