@@ -8,7 +8,7 @@ mod zstandard;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use minicbor::{Decode, Encode};
+use minicbor::{CborLen, Decode, Encode};
 use parking_lot::Mutex;
 use surge_crypto::{Hash32, codec, ed25519, impl_byte_string_codec};
 use surge_ledger::{
@@ -46,7 +46,7 @@ pub enum BundleError {
 }
 
 /// What the origin signs.
-#[derive(Encode, Decode)]
+#[derive(Encode, Decode, CborLen)]
 struct BundleFields<'a> {
     #[n(0)]
     origin: ed25519::PublicKey,
@@ -56,6 +56,37 @@ struct BundleFields<'a> {
     is_urgent: bool,
     #[b(3)]
     payload: Payload<'a>,
+    #[n(4)]
+    queue_report: Option<QueueReport>,
+}
+
+/// The queue of a bundle's origin. No rule depends on it. Nodes weigh it by the bytes that EBs select.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct QueueReport {
+    /// The predicted wait of a new transaction for its release.
+    #[n(0)]
+    pub wait_s: u8,
+    /// The lowest admitted fee beyond the minimum, in units of 16 lovelace per byte.
+    #[n(1)]
+    pub floor: u16,
+}
+
+/// What an origin states besides its transactions.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BundleMarks {
+    /// See [`Bundle::is_urgent`].
+    pub is_urgent: bool,
+    /// See [`Bundle::queue_report`].
+    pub queue_report: Option<QueueReport>,
+}
+
+impl From<bool> for BundleMarks {
+    fn from(is_urgent: bool) -> Self {
+        Self {
+            is_urgent,
+            queue_report: None,
+        }
+    }
 }
 
 impl BundleFields<'_> {
@@ -76,6 +107,7 @@ struct BundleContent {
     origin: ed25519::PublicKey,
     slot: Slot,
     is_urgent: bool,
+    queue_report: Option<QueueReport>,
     is_conforming: bool,
     transactions: Vec<Bytes>,
     signature: ed25519::Signature,
@@ -98,7 +130,7 @@ impl Bundle {
         transactions: Vec<Bytes>,
     ) -> Self {
         let payload = Payload::Plain(borrow_transactions(&transactions));
-        Self::sign_payload(config, key, slot, is_urgent, payload, &transactions)
+        Self::sign_payload(config, key, slot, is_urgent.into(), payload, &transactions)
     }
 
     /// Does what [`Bundle::sign`] does, in the smallest form that `version` permits.
@@ -107,31 +139,39 @@ impl Bundle {
         version: ProtocolVersion,
         key: &ed25519::SecretKey,
         slot: Slot,
-        is_urgent: bool,
+        marks: impl Into<BundleMarks>,
         transactions: Vec<Bytes>,
     ) -> Self {
+        let mut marks: BundleMarks = marks.into();
         if version.rules().has_packed_bundles
             && let Some(frame) = pack_transactions(&transactions)
         {
+            let is_permitted = |report: &QueueReport| {
+                version.rules().has_queue_reports
+                    && BUNDLE_OVERHEAD_BYTES + frame.len() + minicbor::len(report)
+                        <= MAX_BUNDLE_BYTES
+            };
+            marks.queue_report = marks.queue_report.filter(is_permitted);
             let payload = Payload::Packed(&frame);
-            return Self::sign_payload(config, key, slot, is_urgent, payload, &transactions);
+            return Self::sign_payload(config, key, slot, marks, payload, &transactions);
         }
-        Self::sign(config, key, slot, is_urgent, transactions)
+        Self::sign(config, key, slot, marks.is_urgent, transactions)
     }
 
     fn sign_payload(
         config: &ChainConfig,
         key: &ed25519::SecretKey,
         slot: Slot,
-        is_urgent: bool,
+        marks: BundleMarks,
         payload: Payload,
         transactions: &[Bytes],
     ) -> Self {
         let fields = BundleFields {
             origin: key.public_key(),
             slot,
-            is_urgent,
+            is_urgent: marks.is_urgent,
             payload,
+            queue_report: marks.queue_report,
         };
         let signature = key.sign(fields.compute_signing_digest(config).as_ref());
         let bytes = codec::encode(&(&fields, signature));
@@ -183,6 +223,7 @@ impl Bundle {
             origin: fields.origin,
             slot: fields.slot,
             is_urgent: fields.is_urgent,
+            queue_report: fields.queue_report,
             is_conforming,
             transactions,
             signature,
@@ -194,6 +235,7 @@ impl Bundle {
             origin: self.0.origin,
             slot: self.0.slot,
             is_urgent: self.0.is_urgent,
+            queue_report: self.0.queue_report,
             payload: match &self.0.packed_payload {
                 Some(frame) => Payload::Packed(frame),
                 None => Payload::Plain(borrow_transactions(self.transactions())),
@@ -218,7 +260,9 @@ impl Bundle {
 
     /// Returns whether nodes relay and vote for a bundle of this format under `rules`.
     pub fn has_permitted_format(&self, rules: Rules) -> bool {
-        (rules.has_packed_bundles || !self.is_packed()) && self.is_conforming()
+        (rules.has_packed_bundles || !self.is_packed())
+            && (rules.has_queue_reports || self.queue_report().is_none())
+            && self.is_conforming()
     }
 
     /// Returns whether all Zstandard decoders agree on the payload. Any other bundle is valid only in
@@ -246,6 +290,11 @@ impl Bundle {
     /// Returns whether the origin marked the bundle as carrying high fees.
     pub fn is_urgent(&self) -> bool {
         self.0.is_urgent
+    }
+
+    /// Returns the origin's queue at the time of sealing, or `None` if its clients did not wait.
+    pub fn queue_report(&self) -> Option<QueueReport> {
+        self.0.queue_report
     }
 
     /// Returns whether the bundle is too old for an endorser block announced at `slot`.

@@ -59,6 +59,8 @@ pub enum EbError {
     UnregisteredOrigin(BundleHash),
     #[error("bundle {0} is packed, which requires protocol version 2")]
     PackedBundle(BundleHash),
+    #[error("bundle {0} has a queue report, which requires protocol version 5")]
+    QueueReport(BundleHash),
     #[error(
         "bundle {0} has a nonconforming Zstandard frame, which only protocol version 2 permits"
     )]
@@ -204,6 +206,10 @@ impl EbData {
             ensure!(
                 rules.has_packed_bundles || !bundle.is_packed(),
                 EbError::PackedBundle(entry.bundle)
+            );
+            ensure!(
+                rules.has_queue_reports || bundle.queue_report().is_none(),
+                EbError::QueueReport(entry.bundle)
             );
             ensure!(
                 context.permits_origin(bundle.origin()),

@@ -54,6 +54,8 @@ pub struct Rules {
 
     /// A proposal can change the timing, which may have a minimum gap and must keep the settlement bound.
     pub has_endorsed_timing: bool,
+    /// A bundle may state its origin's wait and fee floor.
+    pub has_queue_reports: bool,
 }
 
 impl Rules {
@@ -83,6 +85,7 @@ impl Rules {
             has_exclusive_activation: version >= ProtocolVersion::V4,
 
             has_endorsed_timing: version >= ProtocolVersion::V5,
+            has_queue_reports: version >= ProtocolVersion::V5,
         }
     }
 }

@@ -193,7 +193,9 @@ fn peer_and_mempool_messages_match_the_schema() {
             },
             MempoolMessage::Claim(vec![u32::MAX]),
             MempoolMessage::Deny(vec![0]),
-            MempoolMessage::Waits(Default::default()),
+            MempoolMessage::Waits,
+            MempoolMessage::Cpu(Default::default()),
+            MempoolMessage::MissingParents(vec![u32::MAX]),
         ],
         Message::from,
     );

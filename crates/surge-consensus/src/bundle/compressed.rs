@@ -86,14 +86,8 @@ pub fn decode<C>(decoder: &mut Decoder, _: &mut C) -> Result<Bundle, DecodeError
 
 /// Returns the length of the result of [`encode`].
 pub fn cbor_len<C>(bundle: &Bundle, context: &mut C) -> usize {
-    if let Some(frame) = &bundle.0.packed_payload {
-        let fields = (
-            bundle.origin(),
-            bundle.slot(),
-            bundle.is_urgent(),
-            <&ByteSlice>::from(&frame[..]),
-        );
-        return (fields, bundle.0.signature).cbor_len(context);
+    if bundle.0.packed_payload.is_some() {
+        return (bundle.get_fields(), bundle.0.signature).cbor_len(context);
     }
     <&ByteSlice>::from(&bundle.get_compressed_bytes()[..]).cbor_len(context)
 }

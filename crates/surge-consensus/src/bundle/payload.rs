@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 use minicbor::data::Type;
-use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
+use minicbor::{CborLen, Decode, Decoder, Encode, Encoder, decode, encode};
 use surge_crypto::codec;
 
 use super::packing::Streams;
@@ -28,6 +28,15 @@ impl<C> Encode<C> for Payload<'_> {
         match self {
             Self::Plain(transactions) => encoder.encode(transactions)?.ok(),
             Self::Packed(frame) => encoder.bytes(frame)?.ok(),
+        }
+    }
+}
+
+impl<C> CborLen<C> for Payload<'_> {
+    fn cbor_len(&self, context: &mut C) -> usize {
+        match self {
+            Self::Plain(transactions) => transactions.cbor_len(context),
+            Self::Packed(frame) => <&ByteSlice>::from(*frame).cbor_len(context),
         }
     }
 }

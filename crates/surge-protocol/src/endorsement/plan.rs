@@ -285,6 +285,16 @@ impl Endorsement {
             .map(|entry| u64::from(entry.announcement.proposal.eb.bundle_bytes))
             .sum();
         let max_eb_bytes = self.validation_window.unwrap_or(u64::MAX) / 2;
+        // A voter that lacks the whole branch, as after an outage, must fetch it before the deadline.
+        let free_bytes = match self.config.chain_rule {
+            ChainRule::Pipelined if self.validation_window.is_none() => {
+                let max_bytes = self.limits.max_announced_bytes as f64 * self.capacity_fraction;
+                let max_bytes = max_bytes as u64;
+                // Small EBs keep certificates coming while it does.
+                ((max_bytes / 4 * 5).saturating_sub(uncertified_bytes)).min(max_bytes / 3)
+            }
+            _ => u64::MAX,
+        };
         let replaces = self.select_replacement(branch);
         // Voters may have forgotten, or never seen, what precedes the last commit.
         let min_slot = self
@@ -298,8 +308,12 @@ impl Endorsement {
             pending: pending.collect::<Option<_>>()?,
             budget_level: available.byte_level,
             work_level: available.work_level,
-            available_bytes: available.byte_level.min(burst_bytes).min(max_eb_bytes),
-            is_due: is_due && uncertified_bytes <= max_eb_bytes,
+            available_bytes: available
+                .byte_level
+                .min(burst_bytes)
+                .min(max_eb_bytes)
+                .min(free_bytes),
+            is_due: is_due && uncertified_bytes <= max_eb_bytes && free_bytes > 0,
             replaces,
             paid_manifests: self.graph.collect_paid_manifests(roots, min_slot),
         })

@@ -2,15 +2,17 @@
 
 use std::{sync::Arc, time::Duration};
 
+use itertools::Itertools;
 use surge_consensus::Timestamp;
 use surge_ledger::{TransactionError, VerifiedTransaction, Work};
 
 use super::{
     Mempool,
-    fees::{self, FeeLevel},
+    fees::{self, FeeLevel, PackageFees},
     get_memory_limit,
     lifecycle::RECHECK_INTERVAL,
     local::{Entry, Rank, Stage},
+    missing_parents::compute_parent_key,
     pending::{Conflict, TrackedTransactions, Verdict},
     postponement::Submission,
     replacement::Resolution,
@@ -112,6 +114,12 @@ impl Mempool {
         transaction: &VerifiedTransaction,
         error: SubmitError,
     ) {
+        if let SubmitError::Invalid(TransactionError::MissingInput(input)) = &error
+            && self.flow.lane.may_have_backlog()
+        {
+            let key = compute_parent_key(&input.transaction_id);
+            self.missing_parents.insert_key(effects.now, None, key);
+        }
         let is_unspent = |input| self.views.branch.ledger.get_output(input).is_some();
         let error = match error {
             // The transaction or its parent may be pending, but only on disk.
@@ -264,11 +272,12 @@ impl Mempool {
         })
     }
 
-    /// A transaction takes its queued ancestors along, so it ranks at most twice as high as the cheapest.
+    /// A transaction takes its queued ancestors along, so it ranks no higher than all of them together.
     fn rank_at_level(&self, transaction: &VerifiedTransaction, level: FeeLevel) -> Rank {
-        let own_rank = Rank {
+        let mut rank = Rank {
             level,
             chain_level: level,
+            package: PackageFees::new(transaction, level),
             is_ranking_only: !transaction.is_endorsable(self.get_parameters().protocol_version),
             has_scripts: transaction.has_plutus_scripts(),
             is_urgent: fees::is_urgent(
@@ -282,12 +291,15 @@ impl Mempool {
             .local
             .iter_parents(transaction)
             .filter(|parent| parent.stage == Stage::Queued);
-        queued_parents.fold(own_rank, |rank, parent| Rank {
-            level: rank.level.min(parent.rank.chain_level.double_surplus()),
-            chain_level: rank.chain_level.min(parent.rank.chain_level),
-            is_urgent: rank.is_urgent && parent.rank.is_urgent,
-            ..rank
-        })
+        let mut are_parents_urgent = true;
+        for parent in queued_parents.unique_by(|parent| parent.sequence) {
+            rank.package.add_package(parent.rank.package);
+            rank.chain_level = rank.chain_level.min(parent.rank.chain_level);
+            are_parents_urgent &= parent.rank.is_urgent;
+        }
+        rank.level = level.min(rank.package.compute_level());
+        rank.is_urgent &= are_parents_urgent || rank.package.is_urgent();
+        rank
     }
 
     /// Returns when a queued transaction expires.
@@ -315,6 +327,7 @@ impl Mempool {
         rank.speculative_root = self.find_speculative_root(now, &transaction, &ancestors);
         if rank.speculative_root.is_some() {
             (rank.level, rank.chain_level, rank.is_urgent) = Default::default();
+            rank.package = PackageFees::new(&transaction, rank.level);
         }
         let mut resolution = self.resolve_conflicts(now, &transaction, rank, &ancestors)?;
         self.check_ancestry(now, &transaction, &ancestors)?;
@@ -334,7 +347,7 @@ impl Mempool {
         };
         self.evict_excess_expiries(effects);
         let sizes = self.local.sizes();
-        let has_reserve = rank.is_urgent && self.flow.has_priority(rank.level);
+        let has_reserve = rank.is_urgent && self.flow.has_priority(rank);
         if sizes.total_bytes
             >= get_memory_limit(effects.limits.mempool.max_tracked_bytes, has_reserve)
             || self.exceeds_unpaid_limit(now, &transaction, rank, replaced_count > 0)
@@ -344,13 +357,8 @@ impl Mempool {
         // A cheap parent delays a child, but does not get it refused.
         let level = rank.speculative_root.map_or(level, |_| rank.level);
         let wait = self.flow.check_admission(Rank { level, ..rank }, sizes);
-        let verdict = wait.ok_or(OVERLOADED).and_then(|wait| {
-            self.check_ttl(
-                now,
-                &transaction,
-                self.flow.compute_max_wait(rank.level, wait),
-            )
-        });
+        let verdict =
+            (wait.ok_or(OVERLOADED)).and_then(|wait| self.check_ttl(now, &transaction, wait));
         // One that a bundle already carries is pending anyway, and needs no release.
         let is_bundled = (has_rival || verdict.is_err() || self.flow.lane.has_backlog())
             && self.has_bundled_copy(&transaction);
@@ -379,7 +387,8 @@ impl Mempool {
         }
         self.counters.replaced += replaced_count as u64;
         self.counters.admitted += 1;
-        self.flow.record_admission(level, transaction.size() as u64);
+        self.flow
+            .record_admission(Rank { level, ..rank }, transaction.size() as u64);
         if ancestors.is_empty() && !has_rival && !self.has_suspended_parent(&transaction) {
             self.track_transaction(effects, transaction.clone(), rank, Stage::Queued);
         } else {

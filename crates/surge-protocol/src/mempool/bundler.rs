@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use surge_consensus::{
-    BUNDLE_OVERHEAD_BYTES, Bundle, ChainConfig, MAX_BUNDLE_BYTES, MAX_BUNDLE_TRANSACTIONS,
-    TRANSACTION_FRAMING_BYTES, Timestamp, VerifiedBundle,
+    BUNDLE_OVERHEAD_BYTES, Bundle, BundleMarks, ChainConfig, MAX_BUNDLE_BYTES,
+    MAX_BUNDLE_TRANSACTIONS, QueueReport, TRANSACTION_FRAMING_BYTES, Timestamp, VerifiedBundle,
 };
 use surge_crypto::ed25519;
 use surge_ledger::{ProtocolVersion, VerifiedTransaction};
@@ -70,6 +70,7 @@ pub(super) struct Bundler {
     /// Whether peers accept bundles that `node_key` signs.
     pub has_stake: bool,
     pub is_near_origin_limit: bool,
+    pub queue_report: Option<QueueReport>,
     /// By [`BundleClass`].
     staging: [Staging; 3],
     sealed: VecDeque<Arc<VerifiedBundle>>,
@@ -84,6 +85,7 @@ impl Bundler {
             node_key,
             has_stake: false,
             is_near_origin_limit: false,
+            queue_report: None,
             staging: Default::default(),
             sealed: VecDeque::new(),
             compression: MovingRatio::default(),
@@ -139,7 +141,10 @@ impl Bundler {
                     version,
                     &self.node_key,
                     config.get_slot(effects.now),
-                    class_index == BundleClass::Urgent as usize,
+                    BundleMarks {
+                        is_urgent: class_index == BundleClass::Urgent as usize,
+                        queue_report: self.queue_report,
+                    },
                     encodings,
                 );
                 self.bundled_bytes += transaction_bytes;

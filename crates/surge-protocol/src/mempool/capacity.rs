@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use surge_consensus::Timestamp;
 
-use super::{
-    batches::{AppliedBatch, BatchId, Views},
-    lane::GAIN_TOLERANCE,
-};
+use super::batches::{AppliedBatch, BatchId, Views};
 use crate::limits::MempoolLimits;
+
+/// The mean lag, relative to the certification delay, above which a round measures the capacity.
+const LATE_ROUND_LAG: f64 = 1.25;
 
 /// The ratio of two byte counts over their recent history.
 #[derive(Debug, Default)]
@@ -108,90 +108,121 @@ impl DrainMeter {
     }
 }
 
-/// What one interval reveals about the capacity.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum LaneState {
-    /// There is no backlog, so the capacity exceeds the load.
-    Idle,
-    /// The quorum is lost, which reveals nothing.
-    Outage,
-    /// A backlog drains. A pause may be followed by a burst of certificates.
-    Busy,
-    /// A backlog drains, and a pause is lost for good.
-    Exhausted,
+/// What one service interval shows of the lane.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LaneSample {
+    pub interval: Duration,
+    pub certified_bytes: u64,
+    /// The age of the bundles that the quorum certifies next.
+    pub lag: Duration,
+    /// Whether the quorum is lost, or has just returned.
+    pub is_outage: bool,
+    /// Whether bundles wait, and the quorum is short of CPU time.
+    pub is_quorum_slow: bool,
+}
+
+/// One measurement of the rate of certification.
+#[derive(Debug, Default)]
+struct Round {
+    duration: Duration,
+    certified_bytes: u64,
+    /// The integral of the lag over `duration`, in seconds squared.
+    lag_integral: f64,
 }
 
 /// The bundle bytes that the network can certify per second.
-#[derive(Clone, Debug)]
+///
+/// The estimate falls only to a rate that two consecutive rounds did not exceed although certificates
+/// were late. Release alone cannot cause that, because holding bundles back shortens their delay.
+#[derive(Debug)]
 pub(super) struct CapacityEstimator {
-    /// May exceed the release ceiling, because clipping each burst of certificates would bias it.
     bytes_per_s: f64,
-    /// Time under a backlog that no sample has covered yet.
-    unmeasured_s: f64,
-    /// The recent rate of certification, with or without a backlog.
-    drained_bytes_per_s: f64,
-    /// Whether the estimate has returned to the release ceiling for lack of a backlog.
-    is_assumed: bool,
+    round: Round,
+    /// The rate of the previous round, or infinity unless that was late.
+    previous_late_rate: f64,
+    /// The moving average of the certified rate, with or without a backlog.
+    recent_rate: f64,
+    /// The estimate while the quorum is slow, and the time since it last was.
+    slow_quorum: Option<(f64, Duration)>,
 }
 
 impl CapacityEstimator {
-    pub fn new(limits: &MempoolLimits) -> Self {
+    pub fn new() -> Self {
         Self {
-            bytes_per_s: limits.release_bytes_per_s as f64,
-            unmeasured_s: 0.0,
-            drained_bytes_per_s: 0.0,
-            is_assumed: true,
+            bytes_per_s: f64::INFINITY,
+            round: Round::default(),
+            previous_late_rate: f64::INFINITY,
+            recent_rate: 0.0,
+            slow_quorum: None,
         }
     }
 
     pub fn get_rate(&self, limits: &MempoolLimits) -> f64 {
-        self.bytes_per_s.min(limits.release_bytes_per_s as f64)
+        let slow_rate = self.slow_quorum.map_or(f64::INFINITY, |(rate, _)| rate);
+        self.bytes_per_s.min(slow_rate).clamp(
+            limits.min_capacity_bytes_per_s as f64,
+            limits.release_bytes_per_s as f64,
+        )
     }
 
-    /// Records that `drained_bytes` were certified in the last `interval`.
-    pub fn add_sample(
-        &mut self,
-        limits: &MempoolLimits,
-        state: LaneState,
-        interval: Duration,
-        drained_bytes: u64,
-    ) {
-        let (period_s, interval_s) = (
-            limits.certification_delay.as_secs_f64(),
-            interval.as_secs_f64(),
-        );
-        let drained_bytes = drained_bytes as f64;
-        self.drained_bytes_per_s =
-            (self.drained_bytes_per_s * period_s + drained_bytes) / (period_s + interval_s);
-        // While an assumption decays over several periods, the node admits minutes of backlog.
-        self.is_assumed |= self.bytes_per_s >= limits.release_bytes_per_s as f64;
-        if state == LaneState::Exhausted && mem::take(&mut self.is_assumed) {
-            self.bytes_per_s = (self.bytes_per_s / GAIN_TOLERANCE).max(self.drained_bytes_per_s);
+    pub fn add_sample(&mut self, limits: &MempoolLimits, sample: LaneSample) {
+        self.update_round(limits, sample);
+        self.update_slow_rate(limits, sample);
+    }
+
+    fn update_round(&mut self, limits: &MempoolLimits, sample: LaneSample) {
+        if sample.is_outage {
+            (self.round, self.previous_late_rate) = (Round::default(), f64::INFINITY);
+            return;
         }
-        let unmeasured_s = std::mem::take(&mut self.unmeasured_s) + interval_s;
-        let (sample_bytes, sample_s) = match state {
-            LaneState::Idle => (self.bytes_per_s * interval_s, 0.0),
-            LaneState::Outage => (0.0, 0.0),
-            // A failed EB causes a pause. Spreading it over later samples keeps the estimate steady.
-            LaneState::Busy => {
-                let sample_s = unmeasured_s.min(4.0 * drained_bytes / self.bytes_per_s);
-                self.unmeasured_s = unmeasured_s - sample_s;
-                (drained_bytes, sample_s)
-            }
-            LaneState::Exhausted => (drained_bytes, unmeasured_s),
+        let (rate, delay) = (self.get_rate(limits), limits.certification_delay);
+        let round = &mut self.round;
+        round.duration += sample.interval;
+        round.certified_bytes += sample.certified_bytes;
+        round.lag_integral += sample.lag.as_secs_f64() * sample.interval.as_secs_f64();
+        let relative_lag =
+            round.lag_integral / (round.duration.as_secs_f64() * delay.as_secs_f64());
+        // A late round ends with a certificate, so that a pause and the burst after it cancel out.
+        let is_complete = relative_lag <= 1.0
+            || sample.certified_bytes > 0
+                && round.certified_bytes as f64 >= rate * delay.as_secs_f64() / 2.0;
+        if round.duration < delay || !is_complete {
+            return;
+        }
+        let round = mem::take(round);
+        let round_rate = round.certified_bytes as f64 / round.duration.as_secs_f64();
+        let previous_rate = mem::replace(&mut self.previous_late_rate, f64::INFINITY);
+        self.bytes_per_s = if relative_lag > LATE_ROUND_LAG {
+            self.previous_late_rate = round_rate;
+            round_rate.max(previous_rate.min(self.bytes_per_s))
+        } else {
+            // Like the gain, it grows with the slack of the lag.
+            round_rate.max(self.bytes_per_s * (2.0 - relative_lag).max(1.0))
         };
-        let period_s = period_s
-            * match state {
-                LaneState::Busy => 2.0,
+    }
+
+    /// A slow quorum would need minutes for two rounds, so it has an estimate of its own. That is
+    /// discarded with the reports, which may have hidden an outage.
+    fn update_slow_rate(&mut self, limits: &MempoolLimits, sample: LaneSample) {
+        let (delay, max_rate) = (
+            limits.certification_delay,
+            limits.release_bytes_per_s as f64,
+        );
+        let update_average = |rate: f64, period: Duration| {
+            (rate * period.as_secs_f64() + sample.certified_bytes as f64)
+                / (period + sample.interval).as_secs_f64()
+        };
+        self.recent_rate = update_average(self.recent_rate, delay);
+        let current_rate = self.get_rate(limits);
+        self.slow_quorum = match (self.slow_quorum, sample.is_quorum_slow) {
+            (None, false) => None,
+            (None, true) => Some((self.recent_rate.max(current_rate / 4.0), Duration::ZERO)),
+            (Some((rate, age)), false) => (age < delay).then_some((rate, age + sample.interval)),
+            (Some((rate, _)), true) => {
                 // A slow network certifies few EBs, so its samples need a longer history.
-                LaneState::Exhausted => {
-                    (limits.release_bytes_per_s as f64 / self.bytes_per_s / 2.0).clamp(1.0, 3.0)
-                }
-                _ => 1.0,
-            };
-        let max_rate =
-            limits.release_bytes_per_s as f64 * if state == LaneState::Busy { 1.25 } else { 1.0 };
-        self.bytes_per_s = ((self.bytes_per_s * period_s + sample_bytes) / (period_s + sample_s))
-            .clamp(limits.min_capacity_bytes_per_s as f64, max_rate);
+                let period = delay.mul_f64((max_rate / current_rate / 2.0).clamp(1.0, 3.0));
+                Some((update_average(rate, period), Duration::ZERO))
+            }
+        };
     }
 }

@@ -15,8 +15,8 @@ use crate::{Effects, Notification, SubmitError};
 /// The fee below which the node refuses every new transaction. The default refuses none.
 #[derive(Clone, Debug, Default)]
 pub struct FeeFloor {
-    /// The highest level that is refused, and the parameters that define it.
-    refused: Option<(FeeLevel, Arc<Parameters>)>,
+    /// The lowest level that may be admitted, and the parameters that define it.
+    floor: Option<(FeeLevel, Arc<Parameters>)>,
     /// Shared by all clones. Only metrics read it.
     refusal_count: Arc<AtomicU64>,
 }
@@ -25,23 +25,17 @@ impl FeeFloor {
     /// Returns a floor that refuses the minimum fee.
     pub fn above_minimum(parameters: Arc<Parameters>) -> Self {
         Self {
-            refused: Some((FeeLevel::default(), parameters)),
+            floor: Some((FeeLevel::LOWEST_BID, parameters)),
             ..Self::default()
         }
     }
 
     /// Returns the id of the transaction in `bytes` if its fee is too low. It verifies no signature.
     pub fn find_underpaying_id(&self, bytes: &Bytes) -> Option<TransactionId> {
-        let (refused_level, parameters) = self.refused.as_ref()?;
+        let (min_level, parameters) = self.floor.as_ref()?;
         let unverified = restore_transaction(bytes).ok()?;
-        // Without the ledger state, this is an upper bound.
-        let level = FeeLevel::new(
-            &parameters.ledger,
-            &unverified,
-            unverified.get_stateless_work(),
-            0,
-        );
-        (level <= *refused_level).then(|| unverified.id())
+        let level = FeeLevel::from_transaction(&parameters.ledger, &unverified);
+        (level < *min_level).then(|| unverified.id())
     }
 
     /// Counts the refusal of an underpaying transaction that the node does not know, and returns its error.
@@ -54,16 +48,16 @@ impl FeeFloor {
         self.refusal_count.load(Ordering::Relaxed)
     }
 
-    /// Publishes `refused_level` if it has changed.
+    /// Publishes `min_level` if it has changed.
     pub(super) fn set_level(
         &mut self,
         effects: &mut Effects,
         parameters: &Arc<Parameters>,
-        refused_level: Option<FeeLevel>,
+        min_level: FeeLevel,
     ) {
-        let refused = refused_level.map(|level| (level, parameters.clone()));
-        if self.refused != refused {
-            self.refused = refused;
+        let floor = (min_level > FeeLevel::default()).then(|| (min_level, parameters.clone()));
+        if self.floor != floor {
+            self.floor = floor;
             effects.notify(Notification::FeeFloorChanged(self.clone()));
         }
     }

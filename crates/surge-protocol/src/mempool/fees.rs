@@ -15,6 +15,8 @@ pub(super) const WORK_PER_BYTE: Work = 1_000;
 pub const STEPS_PER_BYTE: u64 = WORK_PER_BYTE * STEPS_PER_WORK_UNIT;
 /// Multiple of the minimum fee from which a transaction is urgent.
 const URGENT_FEE_MULTIPLE: Coin = 3;
+/// The most bytes that one parent adds to a package.
+const MAX_PACKAGE_BYTES: f64 = 1e9;
 
 /// The fee per byte beyond the minimum, rounded down to seven significant bits. A transaction
 /// counts with its size or with the equivalent of its work, whichever is greater.
@@ -25,7 +27,8 @@ const URGENT_FEE_MULTIPLE: Coin = 3;
 pub(super) struct FeeLevel(Coin);
 
 impl FeeLevel {
-    pub const MAX: Self = Self(Coin::MAX / SURPLUS_UNIT);
+    /// The lowest level above the minimum fee.
+    pub const LOWEST_BID: Self = Self(1);
 
     pub fn new(
         parameters: &LedgerParameters,
@@ -42,13 +45,26 @@ impl FeeLevel {
         Self::from_surplus(surplus / (transaction.size() as u64).max(work / WORK_PER_BYTE))
     }
 
+    /// Returns an upper bound of the level that needs no ledger state.
+    pub fn from_transaction(
+        parameters: &LedgerParameters,
+        transaction: &VerifiedTransaction,
+    ) -> Self {
+        Self::new(parameters, transaction, transaction.get_stateless_work(), 0)
+    }
+
     pub fn from_surplus(surplus_per_byte: Coin) -> Self {
         let units = surplus_per_byte / SURPLUS_UNIT;
         Self(units - units % get_level_width(units))
     }
 
-    pub fn double_surplus(self) -> Self {
-        Self(self.0.saturating_mul(2))
+    /// Decodes [`surge_consensus::QueueReport::floor`].
+    pub fn from_code(code: u16) -> Self {
+        Self::from_surplus(Coin::from(code) * SURPLUS_UNIT)
+    }
+
+    pub fn to_code(self) -> u16 {
+        u16::try_from(self.0).unwrap_or(u16::MAX)
     }
 
     /// Returns the lowest surplus per byte of this level.
@@ -59,6 +75,41 @@ impl FeeLevel {
     /// Returns the lowest surplus per byte that ranks above this level.
     pub fn get_outbidding_surplus(self) -> Coin {
         Self(self.0.saturating_add(get_level_width(self.0))).get_surplus()
+    }
+}
+
+/// The sums over a transaction and its queued ancestors, which it takes along.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct PackageFees {
+    size: f64,
+    surplus: f64,
+    fee: f64,
+}
+
+impl PackageFees {
+    pub fn new(transaction: &VerifiedTransaction, level: FeeLevel) -> Self {
+        let size = transaction.size() as f64;
+        Self {
+            size,
+            surplus: size * level.get_surplus() as f64,
+            fee: transaction.fee() as f64,
+        }
+    }
+
+    pub fn add_package(&mut self, other: Self) {
+        // Shared ancestors count once per path, so the sums must stay bounded.
+        let scale = (MAX_PACKAGE_BYTES / other.size).min(1.0);
+        self.size += scale * other.size;
+        self.surplus += scale * other.surplus;
+        self.fee += scale * other.fee;
+    }
+
+    pub fn compute_level(&self) -> FeeLevel {
+        FeeLevel::from_surplus((self.surplus / self.size).round() as Coin)
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.fee >= URGENT_FEE_MULTIPLE as f64 * (self.fee - self.surplus)
     }
 }
 
@@ -83,9 +134,10 @@ impl FeeHistogram {
             .extend((updated > 0).then_some((level, updated)));
     }
 
-    /// Iterates over the levels with a positive amount, lowest first.
-    pub fn iter_levels(&self) -> impl Iterator<Item = FeeLevel> {
-        self.amounts.keys().copied()
+    pub fn add_histogram(&mut self, other: &Self) {
+        for (&level, &amount) in &other.amounts {
+            self.add_amount(level, amount);
+        }
     }
 
     pub fn sum_amounts(&self) -> u64 {
@@ -176,9 +228,7 @@ pub(super) fn count_script_bytes(
     transaction: &VerifiedTransaction,
     get_output: impl FnMut(&OutputReference) -> Option<Output>,
 ) -> u64 {
-    if FeeLevel::new(parameters, transaction, transaction.get_stateless_work(), 0)
-        == FeeLevel::default()
-    {
+    if FeeLevel::from_transaction(parameters, transaction) == FeeLevel::default() {
         return 0;
     }
     (transaction.iter_dependencies().map_while(get_output))

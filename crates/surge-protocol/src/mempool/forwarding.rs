@@ -302,9 +302,9 @@ impl Mempool {
             {
                 let size = entry.transaction.size();
                 // No pool takes a fee that the floor has passed, so this node must bundle it.
-                let is_outbid = entry.rank.chain_level < self.flow.lane.waits.get_common_floor();
+                let is_outbid = entry.rank.chain_level < self.flow.prices().floor;
                 self.forwarder.charge_refusal(effects, peer, size);
-                self.flow.refund_release(size as u64);
+                self.flow.pacer.refund_release(size as u64);
                 self.local.set_forwarded(id, is_outbid);
                 self.local.set_stage(id, Stage::Held, retry_time);
             }

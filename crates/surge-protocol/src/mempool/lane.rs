@@ -1,4 +1,4 @@
-//! The network's backlog as this node sees it: its capacity, its waits, and what outages explain.
+//! The state of the lane as this node sees it: its capacity, its backlog, and whether it has an outage.
 
 use std::time::Duration;
 
@@ -6,53 +6,78 @@ use surge_consensus::Timestamp;
 
 use super::{
     batches::Views,
-    capacity::{CapacityEstimator, DrainMeter, LaneState},
-    congestion::WaitReports,
-    fees::FeeLevel,
+    capacity::{CapacityEstimator, DrainMeter, LaneSample},
     pool::Backlog,
+    slow_quorum::SlowQuorumDetector,
 };
 use crate::limits::MempoolLimits;
 
-/// The highest tolerance of admission. Even the highest fee is refused at 1.5 times this wait. The rest
-/// of the minute that users accept is for overtaking, certification and a gap between blocks.
+/// The longest wait of bundles in the network: for a quorum, for ranking blocks, or for script work.
 pub(super) const MAX_WAIT: Duration = Duration::from_secs(20);
-/// Wait of bundles for a link or a worker that keeps it busy. Only the excess over it is congestion.
+/// Wait of bundles for a link or a worker that only keeps it busy. Any more is congestion.
 pub(super) const TARGET_WAIT: Duration = Duration::from_millis(750);
-/// Longest loss of the quorum that counts as no overload: a minute, and the EBs that it made fail.
+/// The part of an outage in which nothing is refused: a minute, and the return of the quorum.
 pub(super) const MAX_OUTAGE: Duration = Duration::from_secs(80);
-/// The gain varies by up to this factor around 1 while the network is saturated.
-pub(super) const GAIN_TOLERANCE: f64 = 4.0;
+/// A surge leaves about this fraction of the capacity for the backlog of an outage.
+pub(super) const SPARE_DIVISOR: u32 = 8;
 
-/// A period without a certificate that began while the quorum was reported as slow.
-#[derive(Debug)]
-struct SlowPause {
-    start_time: Timestamp,
-    last_report_time: Timestamp,
-    /// The estimator at `start_time`.
-    estimator: CapacityEstimator,
+/// The lowest gain that this node's own link and workers can cause. Offers are only claims, and
+/// nodes see different amounts of them.
+const MIN_HOST_GAIN: f64 = 0.7;
+/// The backlog of an outage fills the capacity at a lag that is shorter by this part of the certification delay.
+const BACKLOG_GAIN_MARGIN: f64 = 0.4;
+
+/// What other components have measured of this node's load.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HostLoad {
+    /// Size of the bundles that peers hold and this node has not downloaded.
+    pub download_backlog_bytes: u64,
+    /// Time for which bundles and EBs wait for a worker.
+    pub job_wait: Duration,
+    /// Whether peers have little room left for this node's unreferenced bundles.
+    pub is_near_origin_limit: bool,
+    /// Whether a peer that catches up needs most of the uplink.
+    pub is_release_throttled: bool,
+    /// The wait that such peers have added to the node's queue. It is bounded, and no overload.
+    pub throttle_delay: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LaneState {
+    /// The quorum certifies, at whatever rate.
+    Working,
+    /// The quorum is lost, or still certifies the bundles that waited for it. Admissions join the backlog.
+    Outage,
+    /// The quorum is lost, and the backlog has its greatest size.
+    LongOutage,
 }
 
 #[derive(Debug)]
 pub(super) struct LaneMonitor {
     limits: MempoolLimits,
-    pub waits: WaitReports,
+    pub slow_quorum: SlowQuorumDetector,
     pub drain_meter: DrainMeter,
+    pub backlog: Backlog,
+    pub load: HostLoad,
     estimator: CapacityEstimator,
-    slow_pause: Option<SlowPause>,
-    backlog: Backlog,
+    state: LaneState,
+    /// The time in [`LaneState::Outage`] whose backlog may not have drained yet.
+    outage_duration: Duration,
+    /// The longest time for which the bundles that waited for the quorum may still drain.
+    recovery_time: Duration,
     uncertified_bytes: u64,
     /// The bundles that were sealed before this time are certified or skipped.
     drain_horizon: Timestamp,
-    /// When an EB was last certified, or none was needed.
-    drain_time: Timestamp,
-    /// The part of the backlog that outages have caused, as time.
-    outage_credit: Duration,
-    /// Wait of bundles for links and workers, and for certification. Both fall gradually, or else
-    /// one low sample would release the queues of all nodes at once.
-    transport_wait: Duration,
-    lane_wait: Duration,
-    /// When the gain was last above [`GAIN_TOLERANCE`].
-    unsaturated_time: Timestamp,
+    /// The age of the median bundle of the last certified EB, at its certification.
+    certified_age: Duration,
+    /// When the network last held more than ranking blocks carry.
+    busy_time: Timestamp,
+    /// When the node was last not synced.
+    unsynced_time: Timestamp,
+    /// The time for which the process has run since an EB was certified, or none was needed.
+    pause: Duration,
+    /// When the last outage ended.
+    resume_time: Timestamp,
     now: Timestamp,
 }
 
@@ -60,32 +85,35 @@ impl LaneMonitor {
     pub fn new(now: Timestamp, limits: MempoolLimits) -> Self {
         Self {
             limits,
-            waits: WaitReports::default(),
+            slow_quorum: SlowQuorumDetector::default(),
             drain_meter: DrainMeter::default(),
-            estimator: CapacityEstimator::new(&limits),
-            slow_pause: None,
             backlog: Backlog::default(),
+            load: HostLoad::default(),
+            estimator: CapacityEstimator::new(),
+            state: LaneState::Working,
+            outage_duration: Duration::ZERO,
+            recovery_time: Duration::ZERO,
             uncertified_bytes: 0,
             drain_horizon: now,
-            drain_time: now,
-            outage_credit: Duration::ZERO,
-            transport_wait: Duration::ZERO,
-            lane_wait: Duration::ZERO,
-            unsaturated_time: now,
+            certified_age: Duration::ZERO,
+            busy_time: Timestamp::default(),
+            unsynced_time: now,
+            pause: Duration::ZERO,
+            resume_time: Timestamp::default(),
             now,
         }
     }
 
-    pub fn outage_credit(&self) -> Duration {
-        self.outage_credit
+    pub fn limits(&self) -> &MempoolLimits {
+        &self.limits
     }
 
-    pub fn lane_wait(&self) -> Duration {
-        self.lane_wait
+    pub fn state(&self) -> LaneState {
+        self.state
     }
 
-    pub fn transport_wait(&self) -> Duration {
-        self.transport_wait
+    pub fn resume_time(&self) -> Timestamp {
+        self.resume_time
     }
 
     pub fn uncertified_bytes(&self) -> u64 {
@@ -99,129 +127,80 @@ impl LaneMonitor {
         interval
     }
 
-    /// Returns the gain for bundles that wait `lane_wait` for certification.
-    pub fn compute_gain(&self, lane_wait: Duration) -> f64 {
-        // Bundles that have spread delay no vote, so they count half.
-        let wait = self.transport_wait + lane_wait / 2;
-        TARGET_WAIT.div_duration_f64(wait) * (1.0 - lane_wait.div_duration_f64(MAX_WAIT))
-    }
-
-    pub fn backlog(&self) -> &Backlog {
-        &self.backlog
-    }
-
-    pub fn set_backlog(&mut self, backlog: Backlog) {
-        self.backlog = backlog;
-    }
-
-    /// `own_wait` is the wait behind this node's transactions.
-    pub fn update_capacity(
+    pub fn update_state(
         &mut self,
         interval: Duration,
         views: &Views,
         selection_horizon: Timestamp,
-        own_wait: Duration,
+        is_overloaded: bool,
+        (is_synced, has_queue): (bool, bool),
     ) {
-        let (now, normal_delay) = (self.now, self.limits.certification_delay);
-        let drain = self.drain_meter.measure_drain(
-            now,
-            views,
-            selection_horizon,
-            MAX_OUTAGE + normal_delay,
-        );
+        let (now, delay) = (self.now, self.limits.certification_delay);
+        let drain =
+            (self.drain_meter).measure_drain(now, views, selection_horizon, MAX_OUTAGE + delay);
         self.uncertified_bytes = drain.uncertified_bytes;
         self.drain_horizon = self.drain_horizon.max(drain.horizon);
-        if self.count_backlog_bytes()
-            <= self.limits.min_capacity_bytes_per_s * normal_delay.as_secs()
-        {
-            (self.drain_horizon, self.drain_time, self.unsaturated_time) = (now, now, now);
-        } else if drain.certified_bytes > 0 {
-            self.drain_time = now;
+        self.pause += interval;
+        if drain.horizon > Timestamp::default() {
+            self.certified_age = now.duration_since(drain.horizon);
         }
-        self.update_slow_pause(drain.certified_bytes);
-        let is_saturated = now.duration_since(self.unsaturated_time) > normal_delay / 2;
-        let is_late = !self.get_certification_lag().is_zero();
-        let state = if self.waits.is_quorum_slow() && self.count_backlog_bytes() > 0 {
-            LaneState::Exhausted
-        } else if !is_late && !is_saturated {
-            LaneState::Idle
-        } else if self.drain_time + MAX_OUTAGE < now {
-            LaneState::Exhausted
-        } else if self.is_lane_paused()
-            && self.outage_credit < MAX_OUTAGE
-            // A network that is overloaded anyway must not admit more after each failed EB.
-            && self.waits.get_median_drain_wait().min(own_wait) < MAX_WAIT / 2
+        if !is_synced {
+            self.unsynced_time = now;
+        }
+        if drain.certified_bytes > 0 {
+            self.pause = Duration::ZERO;
+        }
+        // The bundles of a long outage expire.
+        if self.count_network_bytes() > self.limits.min_capacity_bytes_per_s * delay.as_secs()
+            || self.state != LaneState::Working && self.is_paused() && has_queue
         {
-            LaneState::Outage
+            self.busy_time = now;
+        } else if self.busy_time + delay / 4 < now {
+            // Ranking blocks carry the load. A shorter gap is only the time between two EBs.
+            (self.drain_horizon, self.pause) = (now, Duration::ZERO);
+            self.certified_age = Duration::ZERO;
+        }
+        let is_quorum_slow = self.slow_quorum.is_quorum_slow();
+        // An overloaded network must not admit more after each failed EB.
+        let is_quorum_lost = self.pause > delay * if is_overloaded { 3 } else { 1 };
+        let is_quorum_lost = is_quorum_lost && !is_quorum_slow;
+        // A node that was absent sees only the age of what the quorum certifies.
+        let has_missed_outage = self.state == LaneState::Working
+            && now < self.unsynced_time + MAX_WAIT
+            && self.certified_age > MAX_WAIT;
+        self.recovery_time = if is_quorum_lost || has_missed_outage {
+            let outage_time = self
+                .pause
+                .max(self.certified_age * has_missed_outage.into());
+            outage_time.clamp(self.recovery_time, 2 * MAX_WAIT)
+        } else if !is_quorum_slow && self.get_network_wait().max(self.certified_age) > delay {
+            self.recovery_time.saturating_sub(interval)
         } else {
-            LaneState::Busy
+            Duration::ZERO
         };
-        match state {
-            LaneState::Idle => self.outage_credit = Duration::ZERO,
-            LaneState::Outage => self.outage_credit += interval,
-            LaneState::Busy | LaneState::Exhausted => {
-                // A surge leaves about an eighth of the capacity to recover with.
-                let decay = if state == LaneState::Busy {
-                    interval / 8
-                } else {
-                    interval
-                };
-                self.outage_credit = self.outage_credit.saturating_sub(decay);
-            }
+        self.state = match self.pause.max(self.outage_duration / 2) < MAX_OUTAGE {
+            true if !self.recovery_time.is_zero() => LaneState::Outage,
+            false if is_quorum_lost => LaneState::LongOutage,
+            _ => LaneState::Working,
+        };
+        self.outage_duration = match self.state {
+            LaneState::Outage => self.outage_duration + interval,
+            LaneState::LongOutage => self.outage_duration,
+            LaneState::Working => self
+                .outage_duration
+                .saturating_sub(interval / SPARE_DIVISOR),
+        };
+        if self.state != LaneState::Working {
+            self.resume_time = now;
         }
-        self.estimator
-            .add_sample(&self.limits, state, interval, drain.certified_bytes);
-    }
-
-    /// A pause that outlasts the reports of a slow quorum was an outage, and so reveals no capacity.
-    fn update_slow_pause(&mut self, certified_bytes: u64) {
-        let (now, normal_delay) = (self.now, self.limits.certification_delay);
-        if certified_bytes > 0 || self.count_backlog_bytes() == 0 {
-            self.slow_pause = None;
-        } else if self.waits.is_quorum_slow() {
-            let pause = self.slow_pause.get_or_insert_with(|| SlowPause {
-                start_time: now,
-                last_report_time: now,
-                estimator: self.estimator.clone(),
-            });
-            pause.last_report_time = now;
-        } else if let Some(pause) =
-            (self.slow_pause).take_if(|pause| pause.last_report_time + normal_delay < now)
-            && now < pause.start_time + MAX_OUTAGE
-        {
-            self.estimator = pause.estimator;
-            self.outage_credit = (self.outage_credit).max(now.duration_since(pause.start_time));
-        }
-    }
-
-    pub fn update_waits(&mut self, interval: Duration, selection_horizon: Timestamp) {
-        let selection_delay = self.limits.certification_delay / 2;
-        // With this bound, lies from a quarter of the peers cannot push the gain below 1.
-        let selection_lag = self
-            .now
-            .duration_since(selection_horizon + selection_delay / 2)
-            .min(4 * TARGET_WAIT);
-        let retained_fraction = selection_delay.div_duration_f64(selection_delay + interval);
-        // Slow peers matter only if the quorum needs them, and then certificates are late.
-        let quorum_wait = self
-            .waits
-            .get_quorum_job_wait()
-            .min(self.get_certification_lag());
-        // A slow quorum must not get the queues of all nodes whenever its own are empty.
-        let min_wait = TARGET_WAIT / 2 * self.waits.is_quorum_slow().into();
-        self.transport_wait = (self
-            .transport_wait
-            .min(TARGET_WAIT)
-            .mul_f64(retained_fraction))
-        .max(self.waits.get_mean_wait(selection_lag))
-        .max(quorum_wait)
-        .max(min_wait);
-        self.lane_wait = (self.lane_wait.mul_f64(retained_fraction))
-            .max(self.compute_lane_wait(self.backlog.unselected_bytes))
-            .min(MAX_WAIT);
-        if !self.is_saturated() {
-            self.unsaturated_time = self.now;
-        }
+        let sample = LaneSample {
+            interval,
+            certified_bytes: drain.certified_bytes,
+            lag: self.get_lag(),
+            is_outage: self.state != LaneState::Working,
+            is_quorum_slow: is_quorum_slow && self.count_network_bytes() > 0,
+        };
+        self.estimator.add_sample(&self.limits, sample);
     }
 
     /// Returns the bundle bytes that the network can certify per second.
@@ -229,55 +208,102 @@ impl LaneMonitor {
         self.estimator.get_rate(&self.limits)
     }
 
-    pub fn count_backlog_bytes(&self) -> u64 {
+    /// Returns the bundle bytes that the network may hold without delaying any certificate.
+    pub fn get_window_bytes(&self) -> f64 {
+        self.get_capacity() * self.limits.certification_delay.as_secs_f64()
+    }
+
+    /// Returns the size of the valid, uncertified bundles that have reached this node.
+    pub fn count_network_bytes(&self) -> u64 {
         self.backlog.unselected_bytes + self.uncertified_bytes
     }
 
-    pub fn get_certification_lag(&self) -> Duration {
-        self.now
-            .duration_since(self.drain_horizon + self.limits.certification_delay)
+    /// Returns the time in which the quorum certifies those.
+    pub fn get_network_wait(&self) -> Duration {
+        Duration::from_secs_f64(self.count_network_bytes() as f64 / self.get_capacity())
     }
 
-    pub fn is_lane_paused(&self) -> bool {
-        self.drain_time + self.limits.certification_delay / 2 < self.now
+    /// Returns whether certification takes longer than it can without a backlog.
+    pub fn is_late(&self) -> bool {
+        self.get_lag() > self.limits.certification_delay
     }
 
-    /// Returns whether the lane is paused, or drains the backlog of an outage.
-    pub fn is_recovering(&self) -> bool {
-        self.is_lane_paused() || !self.outage_credit.is_zero()
+    /// Returns the age of the bundles that the quorum certifies next.
+    pub fn get_lag(&self) -> Duration {
+        self.now.duration_since(self.drain_horizon)
     }
 
-    /// Returns whether the node's share limits its release.
-    pub fn is_saturated(&self) -> bool {
-        self.compute_gain(self.lane_wait) < GAIN_TOLERANCE
+    pub fn is_paused(&self) -> bool {
+        self.pause > self.limits.certification_delay / 2
+    }
+
+    /// Returns whether some node may still have the backlog of an outage.
+    pub fn may_have_backlog(&self) -> bool {
+        self.now < self.resume_time.max(self.unsynced_time) + MAX_OUTAGE * SPARE_DIVISOR
+    }
+
+    /// Returns the time for which bundles wait for this node's link or workers.
+    fn get_host_wait(&self) -> Duration {
+        let link_wait_s =
+            self.load.download_backlog_bytes as f64 / self.limits.release_bytes_per_s as f64;
+        Duration::from_secs_f64(link_wait_s).max(self.load.job_wait)
+    }
+
+    fn is_host_congested(&self) -> bool {
+        self.get_host_wait() > TARGET_WAIT
+    }
+
+    /// Returns the parts of the capacity that new transactions, and the backlog of an outage, may fill.
+    ///
+    /// The first is 1 at a lag of the certification delay, and 0 at twice that. The backlog yields
+    /// sooner, so that it leaves little queue on the links.
+    pub fn compute_gains(&self) -> [f64; 2] {
+        let (delay, spare) = (
+            self.limits.certification_delay,
+            1.0 / f64::from(SPARE_DIVISOR),
+        );
+        let lag_gain = 2.0 - self.get_lag().div_duration_f64(delay);
+        let host_gain = 1.0 + spare * (2.0 - self.get_host_wait().div_duration_f64(TARGET_WAIT));
+        // Only new bundles can show that the lag has ended.
+        let is_probing = !self.is_paused() || self.get_network_wait() < delay / SPARE_DIVISOR;
+        let gains = [
+            lag_gain.min(host_gain.max(MIN_HOST_GAIN)),
+            (lag_gain - BACKLOG_GAIN_MARGIN).min(host_gain - spare),
+        ];
+        gains.map(|gain| gain.max(spare * f64::from(is_probing)))
+    }
+
+    /// Returns whether the network takes more than the nodes' shares. The links are idle in an
+    /// outage, so they then spread what the byte budget permits in one burst.
+    pub fn has_spare_capacity(&self) -> bool {
+        let (delay, wait) = (self.limits.certification_delay, self.get_network_wait());
+        !self.is_host_congested()
+            && match (self.is_paused(), self.state) {
+                (false, _) => wait.max(self.get_lag()) < delay,
+                (true, LaneState::Working) => wait < delay,
+                (true, _) => wait < delay.max(MAX_WAIT) && self.pause < delay + MAX_WAIT,
+            }
     }
 
     /// Returns whether bundles wait, so that a higher fee gains time.
     pub fn has_backlog(&self) -> bool {
-        self.is_saturated() || !self.get_certification_lag().is_zero()
+        self.is_late() || self.is_saturated()
+    }
+
+    /// Returns whether they wait for a link, a worker or the byte budget.
+    pub fn is_saturated(&self) -> bool {
+        self.is_host_congested()
+            || self.get_network_wait() > self.limits.certification_delay * 3 / 4
     }
 
     /// Returns the time after which a bundle that has not arrived is lost rather than delayed.
     pub fn get_retry_timeout(&self) -> Duration {
-        self.limits.diffusion_timeout
-            + (self.transport_wait.mul_f64(2.0 * GAIN_TOLERANCE)).min(self.limits.diffusion_timeout)
-    }
-
-    /// Returns the part of `drain_s` that neither certification itself nor an outage explains.
-    pub fn compute_excess(&self, drain_s: f64) -> Duration {
-        let drain_time = Duration::try_from_secs_f64(drain_s).unwrap_or(Duration::MAX);
-        drain_time.saturating_sub(self.limits.certification_delay + self.outage_credit)
-    }
-
-    pub fn compute_lane_wait(&self, unselected_bytes: u64) -> Duration {
-        self.compute_excess(
-            (unselected_bytes + self.uncertified_bytes) as f64 / self.get_capacity(),
-        )
+        self.limits.diffusion_timeout * (1 + u32::from(self.is_saturated()))
     }
 
     /// Returns whether scripts wait for over one EB, so that they need bundles of their own.
     pub fn has_script_backlog(&self) -> bool {
-        let (work, _) = self.backlog.scripts.measure_queue(FeeLevel::default(), 0);
+        let (work, _) = self.backlog.scripts.measure_queue(Default::default(), 0);
         work >= self.limits.max_eb_script_work as f64
     }
 }

@@ -20,6 +20,7 @@ use surge_ledger::{TransactionError, TransactionId, VerifiedTransaction};
 use super::{
     MAX_BATCH_COUNT, Mempool,
     batches::{AppliedBatch, Change, iter_block_batches},
+    lane::LaneState,
     local::{Rank, Stage, Verification},
     pending::Verdict,
     validation::Purpose,
@@ -179,8 +180,12 @@ impl Mempool {
         let own_bytes = entries
             .map(|entry| entry.transaction.size() as u64 >> u32::from(entry.was_copied))
             .sum();
-        if batch.manifest.is_some() {
-            self.flow.record_share(own_bytes, batch.bundle_bytes);
+        if let Some(manifest) = batch.manifest {
+            let (bytes, wait_s) = (
+                (own_bytes, batch.bundle_bytes),
+                self.pool.find_median_wait(manifest),
+            );
+            (self.flow.pacer).record_selection(&self.flow.lane, bytes, wait_s);
         }
         for id in ids {
             let entry = self.local.get_entry(&id);
@@ -414,6 +419,9 @@ impl Mempool {
             let awaits_copy = entry
                 .denial_time
                 .is_some_and(|time| now < time + self.flow.lane.get_retry_timeout());
+            // The `bundle_time` of a copy can be much later than the sealing of its expired bundle.
+            let is_lost = self.flow.lane.state() != LaneState::Working
+                && !self.has_bundled_copy(&entry.transaction);
             self.local.set_stage(&id, stage, now + RECHECK_INTERVAL);
             match stage {
                 Stage::Held if awaits_copy => continue,
@@ -423,7 +431,7 @@ impl Mempool {
                 }
                 Stage::Bundled(time) => {
                     let bundle_time = bundle_time.unwrap_or(time);
-                    if self.is_selectable(now, time, bundle_time, ttl_time) {
+                    if self.is_selectable(now, time, bundle_time, ttl_time) && !is_lost {
                         // Aligned deadlines return a parent to the queue before its children.
                         let recheck_time = super::get_next_multiple(now, RECHECK_INTERVAL);
                         self.local.set_stage(&id, stage, recheck_time);
@@ -467,6 +475,8 @@ impl Mempool {
         // But peers may not fetch the bundles of an origin near its limit at all.
         let margin =
             self.flow.lane.get_retry_timeout() * (!self.bundler.is_near_origin_limit).into();
+        // Producers that return from an outage lack the older bundles at first.
+        let selectable_time = selectable_time.max(self.flow.lane.resume_time());
         let is_skipped = selectable_time + timeout + margin < horizon && now < horizon + timeout;
         !is_skipped
             && now <= bundle_time + Duration::from_millis(lane.bundle_lifetime_ms)

@@ -16,7 +16,8 @@ use surge_ledger::{
 
 use super::{
     batches::BatchId,
-    fees::{FeeHistogram, FeeLevel},
+    fees::{FeeHistogram, FeeLevel, PackageFees},
+    missing_parents::{ParentKey, compute_parent_key},
     pending::{
         ListedTransactions, ReaderIndex, Tracked, TrackedChange, TrackedTransactions, Visibility,
     },
@@ -68,11 +69,22 @@ impl Stage {
     }
 }
 
-/// The two orders in which the queue is served.
+/// The parts of the queue, in the order in which they are served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum QueueClass {
+    New,
+    /// It has an ancestor in the backlog.
+    Dependent,
+    /// It was queued during an outage.
+    Backlog,
+}
+
+/// The orders in which the queue is served.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum QueueOrder {
+    /// The highest fee first, of those that are new or urgent.
     Fee,
-    Age,
+    Age(QueueClass),
 }
 
 /// Determines when a transaction is released.
@@ -81,6 +93,7 @@ pub(super) struct Rank {
     pub level: FeeLevel,
     /// The lowest level of the transaction and its queued ancestors.
     pub chain_level: FeeLevel,
+    pub package: PackageFees,
     pub is_urgent: bool,
     /// Whether no EB can carry it.
     pub is_ranking_only: bool,
@@ -125,6 +138,7 @@ pub(super) struct Entry {
     was_sent: bool,
     /// Whether another node bundled it before this node had released it.
     pub was_copied: bool,
+    pub class: QueueClass,
 }
 
 impl Entry {
@@ -179,14 +193,19 @@ pub(super) struct Sizes {
     pub unselected_bytes: FeeHistogram,
     pub ranking_only_bytes: FeeHistogram,
     pub script_work: FeeHistogram,
-    /// The active ones that wait for release.
-    pub queued_bytes: u64,
+    /// The active ones that wait for release, by [`QueueClass`].
+    queued_bytes: [u64; 3],
+    /// The other active ones.
+    pub in_flight_bytes: FeeHistogram,
 }
 
 impl Sizes {
-    /// Returns the size of those that have left the queue and wait for a producer.
-    pub fn count_in_flight_bytes(&self) -> u64 {
-        self.unselected_bytes.sum_amounts() - self.queued_bytes
+    pub fn get_queued_bytes(&self, class: QueueClass) -> u64 {
+        self.queued_bytes[class as usize]
+    }
+
+    pub fn count_queued_bytes(&self) -> u64 {
+        self.queued_bytes.iter().sum()
     }
 
     fn update_counters(&mut self, entry: &Entry, operation: fn(u64, u64) -> u64) {
@@ -195,8 +214,11 @@ impl Sizes {
         match entry.stage {
             Stage::Selected(_) => return,
             Stage::Expired(_) => update(&mut self.expired_bytes),
-            Stage::Queued => update(&mut self.queued_bytes),
-            _ => {}
+            Stage::Suspended(_) => {}
+            Stage::Queued => update(&mut self.queued_bytes[entry.class as usize]),
+            Stage::Staged | Stage::Held | Stage::Forwarded(_) | Stage::Bundled(_) => {
+                self.in_flight_bytes.update_amount(level, size, operation);
+            }
         }
         if entry.stage.is_active() {
             self.unselected_bytes.update_amount(level, size, operation);
@@ -229,7 +251,9 @@ struct StageIndex {
     /// Each input of an expired transaction, with the fee and the id of that transaction.
     expired_spenders: BTreeSet<(OutputReference, Coin, TransactionId)>,
     queue_by_fee: BTreeMap<(Reverse<FeeLevel>, u64), TransactionId>,
-    queue_by_age: BTreeMap<u64, TransactionId>,
+    /// By [`QueueClass`].
+    queues_by_age: [BTreeMap<u64, TransactionId>; 3],
+    backlog_by_key: BTreeMap<ParentKey, TransactionId>,
     deadlines: BTreeMap<(Timestamp, u64), TransactionId>,
     sizes: Sizes,
 }
@@ -243,9 +267,14 @@ impl StageIndex {
             self.deadlines.insert((deadline, entry.sequence), id);
         }
         if entry.stage == Stage::Queued {
-            self.queue_by_fee
-                .insert((Reverse(rank.level), entry.sequence), id);
-            self.queue_by_age.insert(entry.sequence, id);
+            if rank.is_urgent || entry.class == QueueClass::New {
+                self.queue_by_fee
+                    .insert((Reverse(rank.level), entry.sequence), id);
+            }
+            self.queues_by_age[entry.class as usize].insert(entry.sequence, id);
+            if entry.class == QueueClass::Backlog {
+                self.backlog_by_key.insert(compute_parent_key(&id), id);
+            }
         }
         if entry.stage.is_active() {
             let inputs = entry.transaction.inputs().iter();
@@ -264,7 +293,10 @@ impl StageIndex {
         }
         self.queue_by_fee
             .remove(&(Reverse(entry.rank.level), entry.sequence));
-        self.queue_by_age.remove(&entry.sequence);
+        self.queues_by_age[entry.class as usize].remove(&entry.sequence);
+        if entry.class == QueueClass::Backlog {
+            (self.backlog_by_key).remove(&compute_parent_key(&entry.transaction.id()));
+        }
         if entry.stage.is_active() {
             self.readers.remove_transaction(&entry.transaction);
             for input in entry.transaction.inputs() {
@@ -429,18 +461,16 @@ impl LocalTransactions {
         matches.iter().map(|entry| entry.transaction.id()).collect()
     }
 
-    /// Returns the next queued transaction in `order`, or first its queued ancestors, with the rank
-    /// of that transaction.
+    /// Returns `head`, or first its queued ancestors.
     /// A parent that returns from a lost EB can be queued behind its children, which no producer can
     /// select without it.
     ///
     /// `path` keeps the way to that ancestor between calls, so that releasing a chain takes linear time.
-    pub fn peek_queue(
-        &self,
-        order: QueueOrder,
+    pub fn find_first_ancestor<'a>(
+        &'a self,
+        head: &'a Entry,
         path: &mut Vec<TransactionId>,
-    ) -> Option<(&Entry, Rank)> {
-        let head = self.get_queue_head(order)?;
+    ) -> &'a Entry {
         while path
             .pop_if(|id| self.get_stage(id) != Some(Stage::Queued))
             .is_some()
@@ -451,14 +481,36 @@ impl LocalTransactions {
                 .find(|parent| parent.stage == Stage::Queued)
         });
         path.extend(ancestry.map(|entry| entry.transaction.id()));
-        Some((self.get_entry(path.last()?)?, head.rank))
+        (path.last().and_then(|id| self.get_entry(id))).unwrap_or(head)
     }
 
     pub fn get_queue_head(&self, order: QueueOrder) -> Option<&Entry> {
         self.get_entry(match order {
             QueueOrder::Fee => self.index.queue_by_fee.values().next()?,
-            QueueOrder::Age => self.index.queue_by_age.values().next()?,
+            QueueOrder::Age(class) => self.index.queues_by_age[class as usize].values().next()?,
         })
+    }
+
+    /// Moves every queued transaction to the backlog.
+    pub fn extend_backlog(&mut self) {
+        for class in [QueueClass::New, QueueClass::Dependent] {
+            while let Some(&id) = self.index.queues_by_age[class as usize].values().next() {
+                self.set_class(id, QueueClass::Backlog);
+            }
+        }
+    }
+
+    /// Moves the transaction with `key` ahead of the backlog. Returns whether the backlog had it.
+    pub fn promote_parent(&mut self, key: ParentKey) -> bool {
+        let id = self.index.backlog_by_key.get(&key).copied();
+        id.map(|id| self.set_class(id, QueueClass::New)).is_some()
+    }
+
+    fn set_class(&mut self, id: TransactionId, class: QueueClass) {
+        let entry = &mut self.entries[&id];
+        self.index.remove_entry(entry);
+        entry.class = class;
+        self.index.insert_entry(entry);
     }
 
     /// Returns a transaction whose deadline has passed.
@@ -487,6 +539,12 @@ impl LocalTransactions {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         self.remove_entry(&transaction.id());
+        let is_delayed =
+            |parent: &Entry| parent.stage == Stage::Queued && parent.class != QueueClass::New;
+        let class = match self.iter_parents(&transaction).any(is_delayed) {
+            true => QueueClass::Dependent,
+            false => QueueClass::New,
+        };
         self.add_entry(Entry {
             transaction,
             admitted_slot,
@@ -503,6 +561,7 @@ impl LocalTransactions {
             was_forwarded: false,
             was_sent: false,
             was_copied: false,
+            class,
         });
     }
 

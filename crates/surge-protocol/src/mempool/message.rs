@@ -4,7 +4,8 @@ use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::BlockHash;
 use surge_ledger::TransactionId;
 
-use super::{ClaimKey, EncodedTransaction, WaitReport};
+use super::{ClaimKey, CpuReport, EncodedTransaction, ParentKey};
+use crate::WireVersion;
 
 /// A message between the mempools of two peers.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
@@ -29,9 +30,22 @@ pub enum MempoolMessage {
     /// Another node claimed these transactions first.
     #[n(4)]
     Deny(#[n(0)] Vec<ClaimKey>),
-    /// How long bundles wait at the sender, until its next report.
+    /// The waits that a peer of wire version 5 reports. They are ignored.
     #[n(5)]
-    Waits(#[n(0)] WaitReport),
+    Waits,
+    /// The sender's CPU shortage, until its next report.
+    #[n(6)]
+    Cpu(#[n(0)] CpuReport),
+    /// Clients of some node have submitted children of these transactions, which that node lacks.
+    #[n(7)]
+    MissingParents(#[n(0)] Vec<ParentKey>),
 }
 
-impl crate::VersionedMessage for MempoolMessage {}
+impl crate::VersionedMessage for MempoolMessage {
+    fn get_min_version(&self) -> WireVersion {
+        match self {
+            Self::Cpu(_) | Self::MissingParents(_) => WireVersion::V6,
+            _ => WireVersion::V5,
+        }
+    }
+}

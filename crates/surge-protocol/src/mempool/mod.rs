@@ -24,7 +24,6 @@ mod batches;
 mod bundler;
 mod capacity;
 mod claims;
-mod congestion;
 mod copies;
 mod evicted;
 mod evicted_index;
@@ -39,10 +38,13 @@ mod local;
 mod lost_ancestors;
 mod message;
 mod metrics;
+mod missing_parents;
+mod overload;
 mod pacer;
 mod pending;
 mod pool;
 mod postponement;
+mod price;
 mod readers;
 mod recovery;
 mod release;
@@ -51,6 +53,7 @@ mod reservation;
 mod revival;
 mod scripts;
 mod selection;
+mod slow_quorum;
 mod speculation;
 mod status;
 mod traffic;
@@ -74,23 +77,26 @@ use self::{
     expiry::{Outcomes, UndecidedExpiries},
     flow::{AdmissionController, Measurements},
     forwarding::{Forwarder, VerifiedBatch},
-    local::{LocalTransactions, QueueOrder, Stage},
+    local::{LocalTransactions, QueueClass, QueueOrder, Stage},
+    missing_parents::MissingParents,
     pool::BundlePool,
     recovery::{LoadedAdmissions, StoredAdmissions},
     traffic::TrafficMeter,
 };
 pub use self::{
     claims::ClaimKey,
-    congestion::{HostLoad, WaitReport},
     fee_floor::FeeFloor,
     fees::STEPS_PER_BYTE,
     forwarding::EncodedTransaction,
+    lane::HostLoad,
     message::MempoolMessage,
+    missing_parents::ParentKey,
     pending::{
         Conflict, FeedEvent, FeedTransaction, PendingChange, PendingDetail, PendingFeed,
         PendingOutputIndex, PendingQuery, PendingStage, PendingView, Retraction,
     },
     selection::MempoolSnapshot,
+    slow_quorum::CpuReport,
     status::{TransactionState, get_transaction_state},
 };
 use crate::{
@@ -106,6 +112,9 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 const PROPAGATION_DELAY: Duration = Duration::from_secs(2);
 /// Time within which a working lane selects a valid transaction, after its parents and its script check.
 const SELECTION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The most that the selection of one EB counts toward a CPU shortage. It must not grow with the byte budget.
+const MAX_SELECTION_COST: Duration = Duration::from_millis(320);
 
 /// Most transactions in one pass over deadlines, or in one job that reads the disk.
 const MAX_BATCH_COUNT: usize = 2_000;
@@ -192,6 +201,7 @@ pub struct Mempool {
 
     // Their way into bundles, and the bundles of all nodes.
     claims: ClaimTree,
+    missing_parents: MissingParents,
     forwarder: Forwarder,
     bundler: Bundler,
     pool: BundlePool,
@@ -207,6 +217,16 @@ impl Mempool {
         chain: Arc<ChainView>,
     ) -> Self {
         let branch = Arc::new(BranchView::new(&chain.tip().ledger, Vec::new()));
+        let views = Views { chain, branch };
+        let measurements = Measurements {
+            views: &views,
+            sizes: &Default::default(),
+            selection_horizon: Timestamp::default(),
+            queue_age: Duration::ZERO,
+            compression_ratio: 1.0,
+            has_stake: false,
+            is_synced: false,
+        };
         let mut mempool = Self {
             local: LocalTransactions::default(),
             stored: StoredAdmissions::default(),
@@ -218,10 +238,11 @@ impl Mempool {
             validator: Default::default(),
             stake_cache: Default::default(),
             postponed: Default::default(),
-            flow: AdmissionController::new(effects.now, effects.limits.mempool),
+            flow: AdmissionController::new(effects.now, effects.limits.mempool, &measurements),
             fee_floor: FeeFloor::default(),
             traffic: TrafficMeter::default(),
             claims: ClaimTree::default(),
+            missing_parents: MissingParents::new(),
             forwarder: Forwarder::default(),
             bundler: Bundler::new(node_key),
             pool: BundlePool::new(config.clone()),
@@ -230,8 +251,8 @@ impl Mempool {
             next_service_time: effects.now,
             next_backlog_time: effects.now,
             counters: Counters::default(),
-            parameters: chain.tip().praos.context().parameters.clone(),
-            views: Views { chain, branch },
+            parameters: views.chain.tip().praos.context().parameters.clone(),
+            views,
             config,
         };
         mempool.register_stored(effects, admissions);
@@ -242,19 +263,21 @@ impl Mempool {
 
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
         self.claims.add_peer(effects, peer, info.round_trip_time);
+        self.missing_parents.add_peer(peer);
         self.forwarder.add_peer(peer, info.identity);
-        self.flow.lane.waits.add_peer(effects, peer, info);
+        self.flow.lane.slow_quorum.add_peer(effects, peer, info);
     }
 
     /// Sets which peers are pools or their relays. Only their reports of congestion count.
     pub fn update_peer_stakes(&mut self, has_stake: impl Fn(PeerId) -> bool) {
-        self.flow.lane.waits.update_peer_stakes(has_stake);
+        self.flow.lane.slow_quorum.update_peer_stakes(has_stake);
     }
 
     pub fn remove_peer(&mut self, effects: &mut Effects, peer: PeerId) {
         self.claims.remove_peer(effects, peer);
+        self.missing_parents.remove_peer(peer);
         self.forwarder.remove_peer(peer);
-        self.flow.lane.waits.remove_peer(peer);
+        self.flow.lane.slow_quorum.remove_peer(peer);
         let ids = self
             .local
             .collect_ids(|entry| entry.stage == Stage::Forwarded(peer));
@@ -270,7 +293,16 @@ impl Mempool {
                 self.claims.handle_route(effects, peer, root, delay_ms)
             }
             MempoolMessage::Claim(keys) => self.claims.handle_claims(effects, peer, keys),
-            MempoolMessage::Waits(report) => self.flow.lane.waits.handle_report(peer, report),
+            MempoolMessage::MissingParents(keys) => {
+                let may_have_backlog = self.flow.lane.may_have_backlog();
+                for key in keys {
+                    if !self.local.promote_parent(key) && may_have_backlog {
+                        (self.missing_parents).insert_key(effects.now, Some(peer), key);
+                    }
+                }
+            }
+            MempoolMessage::Waits => {}
+            MempoolMessage::Cpu(report) => self.flow.lane.slow_quorum.handle_report(peer, report),
             MempoolMessage::Deny(keys) => {
                 for id in self.claims.handle_denials(effects, peer, keys) {
                     self.hold_duplicate(effects, &id);
@@ -325,8 +357,6 @@ impl Mempool {
         self.traffic.advance_time(effects.now);
         self.bundler.is_near_origin_limit = load.is_near_origin_limit;
         self.pool.set_slowdown(effects.jobs.get_slowdown());
-        self.flow.is_lending_uplink = load.is_lending_uplink;
-        self.flow.loan_delay = load.loan_delay;
         // An admission that is only on disk may descend from them.
         if !self.stored.is_loading() {
             self.pool.drop_rolled_back(effects.now);
@@ -344,6 +374,7 @@ impl Mempool {
             self.reload_expiries(effects);
             self.release_transactions(effects);
         }
+        self.missing_parents.flush_keys(effects);
         self.resume_announced_ancestors(effects);
         self.handle_script_deadlines(effects);
         self.claims
@@ -352,57 +383,41 @@ impl Mempool {
     }
 
     /// Passes the measurements to the controller, and publishes the fee floor that results.
-    fn update_flow(&mut self, effects: &mut Effects, mut load: HostLoad) {
+    fn update_flow(&mut self, effects: &mut Effects, load: HostLoad) {
         let (sizes, limits) = (self.local.sizes(), effects.limits.mempool);
+        let lane = &mut self.flow.lane;
+        lane.load = load;
         if self.next_backlog_time <= effects.now {
             self.next_backlog_time = effects.now + MAINTENANCE_INTERVAL;
             // Bundles also wait for the CPU after their verification, because a slow pool selects smaller EBs.
-            let selection_cost = effects
-                .limits
-                .mempool
-                .estimate_selection_cost(self.flow.lane.backlog().unselected_bytes);
-            load.job_wait += selection_cost.mul_f64(effects.jobs.get_slowdown() - 1.0);
-            (effects.jobs).update_shortage(effects.now, load.job_wait, lane::MAX_OUTAGE);
-            (self.flow.lane.waits).update_slow_stake(&self.views.get_context().stake, effects.now);
-            (self.flow.lane.waits).update_pool_stakes(&self.views.get_context().stake);
-            self.flow.report_load(effects, load, sizes);
-            self.flow.lane.set_backlog(self.pool.measure_backlog(
+            let selection_cost = (limits.estimate_selection_cost(lane.backlog.unselected_bytes))
+                .min(MAX_SELECTION_COST);
+            let job_wait =
+                load.job_wait + selection_cost.mul_f64(effects.jobs.get_slowdown() - 1.0);
+            (effects.jobs).update_shortage(effects.now, job_wait, lane::MAX_OUTAGE);
+            let is_slow = effects.jobs.is_cpu_scarce() || job_wait > 2 * lane::TARGET_WAIT;
+            (lane.slow_quorum).update_verdict(effects, &self.views.get_context().stake, is_slow);
+            lane.backlog = self.pool.measure_backlog(
                 effects.now,
-                self.flow.ordinary_level(),
-                !self.flow.lane.get_certification_lag().is_zero(),
-                limits.release_bytes_per_s * limits.certification_delay.as_secs(),
-            ));
-            self.flow.log_estimates(sizes);
-            tracing::debug!(
-                slowdown = effects.jobs.get_slowdown(),
-                is_cpu_scarce = effects.jobs.is_cpu_scarce(),
-                is_quorum_slow = self.flow.lane.waits.is_quorum_slow(),
-                job_wait_ms = load.job_wait.as_millis(),
-                "measured the CPU"
+                &self.parameters.ledger,
+                lane.is_late() || lane.state() != lane::LaneState::Working,
+                lane.get_window_bytes() as u64 / 2,
             );
+            self.flow.log_estimates(sizes);
         }
         let measurements = Measurements {
             views: &self.views,
             sizes,
             selection_horizon: self.pool.selection_horizon(),
             compression_ratio: self.bundler.compression.get_ratio().unwrap_or(1.0),
-            queue_age: (self.local.peek_queue(QueueOrder::Age, &mut Vec::new())).map_or(
-                Duration::ZERO,
-                |(entry, _)| {
-                    let requeue_time =
-                        entry.bundle_time.unwrap_or_default() + 2 * limits.diffusion_timeout;
-                    let admission_time = self.config.get_slot_start(entry.admitted_slot);
-                    effects.now.duration_since(admission_time.max(requeue_time))
-                },
-            ),
-            highest_rank: (self.local.get_queue_head(QueueOrder::Fee))
-                .map(|entry| entry.rank)
-                .unwrap_or_default(),
+            queue_age: (self.local.get_queue_head(QueueOrder::Age(QueueClass::New)))
+                .map_or(Duration::ZERO, |entry| self.get_age(effects.now, entry)),
+            has_stake: self.bundler.has_stake,
+            is_synced: effects.readiness.may_report_chain(),
         };
-        self.flow
-            .update_estimates(effects.now, effects.limits.mempool, &measurements);
-        self.fee_floor
-            .set_level(effects, &self.parameters, self.flow.refused_level());
+        (self.flow).update_estimates(effects.now, limits, &measurements);
+        let floor = self.flow.get_published_floor(sizes);
+        self.fee_floor.set_level(effects, &self.parameters, floor);
     }
 
     /// Answers the submissions whose admissions have become durable.
@@ -447,8 +462,10 @@ impl Mempool {
         self.next_backlog_time = effects.now;
         self.update_parameters(effects);
         let change = self.views.compute_change(&previous);
-        self.pool
-            .apply_change(effects, &change, &self.views, &mut self.flow);
+        self.pool.apply_change(effects, &change, &self.views);
+        let own_report = self.flow.get_queue_report(self.local.sizes());
+        let sources = (&self.views, &self.pool, &self.flow.lane, own_report);
+        (self.flow.price_estimator).apply_change(&self.config, &change, sources);
         if self.views.chain.confirmed.height > previous.chain.tip().height {
             self.open_history_gap();
         }
@@ -494,10 +511,7 @@ impl Mempool {
         self.traffic.record_arrival(effects.now, &bundle.bundle);
         // A bundle that is about to expire must not keep this node from bundling a transaction.
         if age < Duration::from_millis(self.config.lane.bundle_lifetime_ms / 2) {
-            let queued_bytes = self.local.sizes().queued_bytes;
             self.local.mark_bundled(effects, &bundle.transactions);
-            self.flow
-                .charge_copies(queued_bytes - self.local.sizes().queued_bytes);
         }
         self.publish_pending(effects, Vec::new());
     }
@@ -510,8 +524,13 @@ impl Mempool {
     /// Returns the bundle bytes that the quorum can validate well before the vote deadline, if it is
     /// short of CPU time.
     pub fn get_validation_window(&self) -> Option<u64> {
-        let (lane, delay) = (&self.flow.lane, self.flow.limits().certification_delay);
-        (lane.waits.is_quorum_slow()).then(|| (lane.get_capacity() * delay.as_secs_f64()) as u64)
+        let lane = &self.flow.lane;
+        (lane.slow_quorum.is_quorum_slow()).then(|| lane.get_window_bytes() as u64)
+    }
+
+    /// Returns the lane's capacity relative to that of the links and the byte budget.
+    pub fn get_capacity_fraction(&self) -> f64 {
+        self.flow.lane.get_capacity() / self.flow.limits().release_bytes_per_s as f64
     }
 
     /// Returns the next bundle that this node has sealed.

@@ -1,80 +1,208 @@
-//! The limit of release: one token bucket for each order in which the queue is served.
+//! The rate at which the node releases its queue: `capacity × gain × share × weight`.
+//!
+//! The *gain* falls as bundles wait in the network, and is 0 once certificates are long overdue. So
+//! release follows whichever resource limits the quorum, and stops in an outage before bundles expire.
+//! The *share* is the node's part of what EBs select, which spam cannot change. The *weight* is the
+//! node's wait relative to the median origin's, which equalizes all waits.
+//!
+//! While the network has spare capacity, admissions also leave beyond that rate, so a share can grow
+//! at once. That is bounded by what clients send, so the queues of all nodes never leave together.
 
 use std::time::Duration;
 
-use super::{SERVICE_INTERVAL, lane::TARGET_WAIT, local::QueueOrder};
+use surge_ledger::MAX_TRANSACTION_BYTES;
 
-/// The bytes that may be released now, and the rate at which they accrued.
-#[derive(Debug, Default)]
-struct Allowance {
-    bytes: f64,
-    bytes_per_s: f64,
+use super::{
+    SERVICE_INTERVAL,
+    capacity::MovingRatio,
+    lane::{LaneMonitor, SPARE_DIVISOR},
+    local::Sizes,
+    overload::MAX_BURST_WAIT,
+};
+
+/// The bounds on the part of the lane that the highest fees take ahead of older transactions.
+pub(super) const MIN_PRIORITY_FRACTION: f64 = 1.0 / 6.0;
+pub(super) const MAX_PRIORITY_FRACTION: f64 = 2.0 / 3.0;
+
+/// The node's new transactions that wait for release.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct QueueState {
+    /// The time in which the node's share drains them.
+    pub drain_time: Duration,
+    /// That, plus the wait in the network.
+    pub predicted_wait: Duration,
+    /// The time since the admission of the oldest.
+    pub age: Duration,
 }
+
+/// The bytes that may be released now. One transaction may overdraw it.
+#[derive(Debug, Default)]
+struct Allowance(f64);
 
 impl Allowance {
     fn refill_bytes(&mut self, interval: Duration, bytes_per_s: f64) {
-        let burst_s = (2 * SERVICE_INTERVAL).max(interval).as_secs_f64();
-        self.bytes = (self.bytes + bytes_per_s * interval.as_secs_f64()).min(bytes_per_s * burst_s);
-        self.bytes_per_s = bytes_per_s;
+        let burst = interval.max(2 * SERVICE_INTERVAL);
+        self.0 =
+            (self.0 + bytes_per_s * interval.as_secs_f64()).min(bytes_per_s * burst.as_secs_f64());
     }
 
-    /// Takes `bytes`, but adds no debt beyond `max_debt_bytes`.
-    fn charge_bytes(&mut self, bytes: f64, max_debt_bytes: f64) {
-        self.bytes = (self.bytes - bytes).max(self.bytes.min(-max_debt_bytes));
+    /// Takes `size` bytes, but adds no debt beyond that and `max_debt_bytes`.
+    fn take_bytes(&mut self, size: f64, max_debt_bytes: f64) {
+        self.0 = (self.0 - size).max(self.0.min(-size - max_debt_bytes));
+    }
+
+    fn has_bytes(&self) -> bool {
+        self.0 > 0.0
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct ReleasePacer {
-    /// By [`QueueOrder`].
-    ordinary: [Allowance; 2],
-    /// For the fees whose rate is higher. They also use up the ordinary allowance of [`QueueOrder::Fee`].
-    priority: Allowance,
+    /// The node's transaction bytes, per bundle byte that EBs select.
+    selected_share: MovingRatio,
+    /// The seconds that the median origin of those bundles has queued.
+    median_wait_s: MovingRatio,
+    share: f64,
+    bytes_per_s: f64,
+    max_bytes_per_s: f64,
+    /// For all transactions at `max_bytes_per_s`, for new ones, and for the backlog of an outage.
+    link_allowance: Allowance,
+    allowance: Allowance,
+    backlog_allowance: Allowance,
+    priority_allowance: Allowance,
+    /// What the node may release beyond `allowance`.
+    spare_bytes: u64,
+    /// What the backlog may release ahead of new transactions.
+    backlog_credit_bytes: i64,
 }
 
 impl ReleasePacer {
-    /// Adds `interval` at the rates of the highest queued fee and of the minimum fee, in bytes per second.
-    pub fn refill_allowances(&mut self, interval: Duration, [highest_rate, rate]: [f64; 2]) {
-        self.priority.refill_bytes(interval, highest_rate);
-        for allowance in &mut self.ordinary {
-            allowance.refill_bytes(interval, rate);
-        }
+    pub fn share(&self) -> f64 {
+        self.share
     }
 
-    /// Takes `size` bytes for a transaction whose rate is `bytes_per_s`, if `order` has any left.
-    pub fn try_take(&mut self, order: QueueOrder, size: u64, bytes_per_s: f64) -> bool {
-        let (ordinary, priority) = (&mut self.ordinary[order as usize], &mut self.priority);
-        let is_by_fee = order == QueueOrder::Fee;
-        // A transaction must not inherit the rate of a higher fee before it.
-        if is_by_fee && priority.bytes > 0.0 && bytes_per_s < priority.bytes_per_s {
-            priority.bytes *= bytes_per_s / priority.bytes_per_s;
-            priority.bytes_per_s = bytes_per_s;
+    pub fn bytes_per_s(&self) -> f64 {
+        self.bytes_per_s
+    }
+
+    pub fn max_bytes_per_s(&self) -> f64 {
+        self.max_bytes_per_s
+    }
+
+    /// Records an EB with `bundle_bytes`, which selected `own_bytes` of this node's transactions.
+    pub fn record_selection(
+        &mut self,
+        lane: &LaneMonitor,
+        (own_bytes, bundle_bytes): (u64, u64),
+        median_wait_s: u8,
+    ) {
+        let window_bytes = lane.get_window_bytes();
+        (self.selected_share).add_sample(own_bytes, bundle_bytes, window_bytes);
+        let wait_sum = u64::from(median_wait_s) * bundle_bytes;
+        (self.median_wait_s).add_sample(wait_sum, bundle_bytes, window_bytes / 4.0);
+    }
+
+    /// The factor 2 drains a queue that a moment of congestion has left.
+    pub fn record_admission(&mut self, size: u64) {
+        self.spare_bytes += 2 * size;
+    }
+
+    /// Returns the allowance for `size` bytes that a pool has refused to bundle.
+    pub fn refund_release(&mut self, size: u64) {
+        self.allowance.0 += size as f64;
+        self.link_allowance.0 += size as f64;
+    }
+
+    pub fn update_share(&mut self, lane: &LaneMonitor, pool_count: usize) {
+        let equal_share = 1.0 / pool_count.max(1) as f64;
+        // The first EB may hold the bundles of a few nodes only.
+        if self.selected_share.get_ratio().is_none() {
+            let prior_bytes = lane.get_window_bytes() / 4.0;
+            let own_bytes = (equal_share * prior_bytes) as u64;
+            self.record_selection(lane, (own_bytes, prior_bytes as u64), 0);
         }
-        let has_priority = is_by_fee && bytes_per_s > ordinary.bytes_per_s;
-        let is_due = if has_priority {
-            priority.bytes > 0.0
-        } else {
-            ordinary.bytes > 0.0
+        let selected_share = self.selected_share.get_ratio().unwrap_or(equal_share);
+        self.share = selected_share.max(equal_share / 2.0);
+    }
+
+    /// `compression_ratio` is the size of the node's transactions relative to that of its bundles.
+    pub fn refill_allowances(
+        &mut self,
+        lane: &LaneMonitor,
+        interval: Duration,
+        sizes: &Sizes,
+        queue: QueueState,
+        compression_ratio: f64,
+    ) {
+        let offset_s = lane.limits().certification_delay.as_secs_f64();
+        let median_wait_s = self.median_wait_s.get_ratio().unwrap_or(0.0);
+        // At the onset of an overload, the median is older than every node's own wait.
+        let max_weight = (queue.age.as_secs_f64() / offset_s).clamp(2.0, 8.0);
+        let weight = ((queue.drain_time.as_secs_f64() + offset_s) / (median_wait_s + offset_s))
+            .clamp(0.5, max_weight);
+        self.max_bytes_per_s =
+            lane.limits().release_bytes_per_s as f64 * compression_ratio.max(1.0);
+        let link_bytes_per_s = match lane.load.is_release_throttled {
+            true => self.max_bytes_per_s / 3.0,
+            false => self.max_bytes_per_s,
         };
-        if is_due {
-            let size = size as f64;
-            priority.bytes -= size * f64::from(has_priority);
-            ordinary.charge_bytes(
-                size,
-                size + ordinary.bytes_per_s * TARGET_WAIT.as_secs_f64(),
-            );
-        }
-        is_due
+        let [bytes_per_s, backlog_bytes_per_s] =
+            (lane.compute_gains()).map(|gain| lane.get_capacity() * gain * self.share * weight);
+        self.bytes_per_s = bytes_per_s.min(link_bytes_per_s);
+        (self.link_allowance).refill_bytes(interval, link_bytes_per_s);
+        self.allowance.refill_bytes(interval, self.bytes_per_s);
+        (self.backlog_allowance).refill_bytes(interval, backlog_bytes_per_s);
+        // Overtaking must not delay any transaction beyond the wait of the longest burst.
+        let used_slack = (queue.predicted_wait.max(queue.age)).div_duration_f64(MAX_BURST_WAIT);
+        let priority_fraction = (1.0 - used_slack * (1.0 - MIN_PRIORITY_FRACTION))
+            .clamp(MIN_PRIORITY_FRACTION, MAX_PRIORITY_FRACTION);
+        let priority_bytes_per_s = self.share
+            * match lane.is_paused() {
+                true => lane.limits().body_bytes_per_s as f64,
+                false => lane.get_capacity() * priority_fraction,
+            };
+        (self.priority_allowance).refill_bytes(interval, priority_bytes_per_s);
+        self.spare_bytes = match lane.has_spare_capacity() && median_wait_s < 1.0 {
+            true => self.spare_bytes.min(sizes.count_queued_bytes()),
+            false => 0,
+        };
     }
 
-    pub fn refund_bytes(&mut self, order: QueueOrder, bytes: u64) {
-        self.ordinary[order as usize].bytes += bytes as f64;
+    /// Returns whether the node's own link takes another transaction in this interval.
+    pub fn has_link_allowance(&self) -> bool {
+        self.link_allowance.has_bytes()
     }
 
-    /// Takes half of `bytes` from each ordinary allowance, but adds no debt beyond `max_debt_bytes`.
-    pub fn charge_bytes(&mut self, bytes: u64, max_debt_bytes: f64) {
-        for allowance in &mut self.ordinary {
-            allowance.charge_bytes(bytes as f64 / 2.0, max_debt_bytes);
+    pub fn has_allowance(&self) -> bool {
+        self.spare_bytes > 0 || self.allowance.has_bytes()
+    }
+
+    pub fn has_priority_allowance(&self) -> bool {
+        self.priority_allowance.has_bytes()
+    }
+
+    pub fn has_backlog_allowance(&self) -> bool {
+        self.backlog_allowance.has_bytes()
+    }
+
+    /// Returns whether the backlog has had less than its guaranteed part of the release.
+    pub fn is_backlog_starved(&self) -> bool {
+        self.backlog_credit_bytes > 0
+    }
+
+    pub fn record_release(&mut self, size: u64, is_backlog: bool, is_overtaking: bool) {
+        if is_overtaking {
+            (self.priority_allowance).take_bytes(size as f64, self.bytes_per_s / 2.0);
         }
+        if !self.allowance.has_bytes() {
+            self.spare_bytes = self.spare_bytes.saturating_sub(size);
+        }
+        self.link_allowance.take_bytes(size as f64, 0.0);
+        self.allowance.take_bytes(size as f64, self.bytes_per_s);
+        (self.backlog_allowance).take_bytes(size as f64, self.bytes_per_s);
+        let size = size as i64;
+        self.backlog_credit_bytes = (self.backlog_credit_bytes + size / i64::from(SPARE_DIVISOR)
+            - size * i64::from(is_backlog))
+        .clamp(-(MAX_TRANSACTION_BYTES as i64), size);
     }
 }

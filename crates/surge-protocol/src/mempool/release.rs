@@ -2,65 +2,114 @@
 
 use std::{sync::Arc, time::Duration};
 
+use surge_consensus::Timestamp;
 use surge_ledger::{TransactionId, VerifiedTransaction};
 
 use super::{
-    MAINTENANCE_INTERVAL, Mempool,
+    MAINTENANCE_INTERVAL, Mempool, PROPAGATION_DELAY,
     bundler::{BundleClass, StagedTransaction},
     get_next_multiple,
-    local::{QueueOrder, Stage},
+    lane::LaneState,
+    local::{Entry, QueueClass, QueueOrder, Stage},
+    overload::MAX_BURST_WAIT,
     readers::ReaderSearch,
 };
 use crate::Effects;
 
 impl Mempool {
-    /// Releases what the controller permits: a part by fee, and a part by age, which bounds overtaking.
+    /// Releases the highest fees, and then what the pacer permits.
     pub(super) fn release_transactions(&mut self, effects: &mut Effects) {
         let (can_bundle, has_stake) = (self.bundler.can_bundle(), self.bundler.has_stake);
-        // After an outage, other pools are near their limits too, and selection will free this node's.
-        let can_forward = (!has_stake || !self.flow.lane.is_recovering())
+        let has_outage = self.flow.lane.state() != LaneState::Working;
+        // In an outage, other pools are near their limits too, and selection will free this node's.
+        let can_forward = (!has_stake || !has_outage && !self.flow.lane.is_paused())
             && self
                 .forwarder
                 .select_targets(effects.now, &self.views, has_stake);
         let mut reader_search = ReaderSearch::default();
-        for order in [QueueOrder::Fee, QueueOrder::Age] {
-            let mut path = Vec::new();
-            while let Some((entry, rank)) = self.local.peek_queue(order, &mut path) {
-                let transaction = entry.transaction.clone();
-                let id = transaction.id();
-                if self.awaits_reader(effects.now, entry, &mut reader_search) {
-                    let retry_time = get_next_multiple(effects.now, MAINTENANCE_INTERVAL);
-                    self.local.mark_overtakable(&id);
-                    self.local.set_stage(&id, Stage::Held, retry_time);
-                    continue;
-                }
-                let size = transaction.size() as u64;
-                let has_priority = self.flow.has_priority(rank.level);
-                // If producers skipped its bundle, peers may be ignoring this node as an origin. Only
-                // one further pool takes it on, or else its holders would double with each skip.
-                let is_bundled_here = match can_forward {
-                    true => can_bundle && (entry.bundle_time.is_none() || entry.was_forwarded),
-                    false => can_bundle || has_stake && has_priority,
-                };
-                if !is_bundled_here && !can_forward || !self.flow.try_release(order, size, rank) {
-                    break;
-                }
-                if self.may_be_overtaken(entry) {
-                    self.local.mark_overtakable(&id);
-                }
-                self.traffic.record_release(effects.now, size);
-                if is_bundled_here {
-                    self.stage_transaction(effects, transaction, has_priority, rank.is_urgent);
-                } else {
-                    self.forward_transaction(effects, &transaction);
-                }
+        let (mut path, mut path_head) = (Vec::new(), None);
+        while let Some((order, head)) = self.select_queue(effects.now) {
+            let is_overtaking = order == QueueOrder::Fee;
+            let is_urgent = is_overtaking
+                && (self.flow.lane.is_paused()
+                    || (self.flow)
+                        .is_among_highest(head.rank, &self.local.sizes().in_flight_bytes));
+            if path_head.replace(head.sequence) != Some(head.sequence) {
+                path.clear();
             }
+            let is_backlog = !is_overtaking && head.class != QueueClass::New;
+            let entry = self.local.find_first_ancestor(head, &mut path);
+            let transaction = entry.transaction.clone();
+            let (id, size) = (transaction.id(), transaction.size() as u64);
+            if self.awaits_reader(effects.now, entry, &mut reader_search) {
+                let retry_time = get_next_multiple(effects.now, MAINTENANCE_INTERVAL);
+                self.local.mark_overtakable(&id);
+                self.local.set_stage(&id, Stage::Held, retry_time);
+                continue;
+            }
+            // If producers skipped its bundle, peers may be ignoring this node as an origin. Only
+            // one further pool takes it on, or else its holders would double with each skip.
+            let is_bundled_here = match can_forward {
+                true => can_bundle && (entry.bundle_time.is_none() || entry.was_forwarded),
+                false => can_bundle || has_stake && is_overtaking,
+            };
+            if !is_bundled_here && !can_forward {
+                break;
+            }
+            let may_be_overtaken = self.may_be_overtaken(entry);
+            (self.flow.pacer).record_release(size, is_backlog, is_overtaking);
+            if may_be_overtaken {
+                self.local.mark_overtakable(&id);
+            }
+            self.traffic.record_release(effects.now, size);
+            if is_bundled_here {
+                self.stage_transaction(effects, transaction, is_urgent);
+            } else {
+                self.forward_transaction(effects, &transaction);
+            }
+        }
+        if has_outage {
+            self.local.extend_backlog();
         }
         self.forwarder.flush_batches(effects);
         // Like admission and like the peers, it follows the clock and not the tip.
         let version = self.get_parameters().protocol_version;
+        self.bundler.queue_report = self.flow.get_queue_report(self.local.sizes());
         self.bundler
             .seal_bundles(effects, &self.config, version, &mut self.local);
+    }
+
+    /// Returns the time since the admission of `entry`.
+    pub(super) fn get_age(&self, now: Timestamp, entry: &Entry) -> Duration {
+        now.duration_since(self.config.get_slot_start(entry.admitted_slot))
+    }
+
+    /// Returns the transaction that is released next, after its ancestors, if any may be.
+    fn select_queue(&self, now: Timestamp) -> Option<(QueueOrder, &Entry)> {
+        let (flow, pacer, sizes) = (&self.flow, &self.flow.pacer, self.local.sizes());
+        if !pacer.has_link_allowance() {
+            return None;
+        }
+        let get_head = |order| Some((order, self.local.get_queue_head(order)?));
+        let highest = get_head(QueueOrder::Fee).filter(|(_, head)| {
+            let own_bytes = &sizes.in_flight_bytes;
+            let is_new = self.get_age(now, head) < PROPAGATION_DELAY;
+            pacer.has_priority_allowance()
+                // All nodes would release their queues together.
+                || is_new && flow.is_among_highest(head.rank, own_bytes)
+        });
+        if highest.is_some() || !pacer.has_allowance() {
+            return highest;
+        }
+        let [new, dependent, backlog] =
+            [QueueClass::New, QueueClass::Dependent, QueueClass::Backlog]
+                .map(|class| get_head(QueueOrder::Age(class)));
+        // After a short outage, the backlog can still land within the minute, so the oldest go first.
+        if backlog.is_some_and(|(_, head)| self.get_age(now, head) < MAX_BURST_WAIT) {
+            return dependent.or(backlog);
+        }
+        let has_room = pacer.is_backlog_starved() || new.is_none() && pacer.has_backlog_allowance();
+        dependent.or(backlog).filter(|_| has_room).or(new)
     }
 
     /// Withdraws a staged transaction that another node claimed first.
@@ -74,11 +123,11 @@ impl Mempool {
         }
     }
 
+    /// Urgent transactions are too few to waste bandwidth, so they are sealed at once.
     fn stage_transaction(
         &mut self,
         effects: &Effects,
         transaction: Arc<VerifiedTransaction>,
-        has_priority: bool,
         is_urgent: bool,
     ) {
         let (id, limits) = (transaction.id(), &effects.limits.mempool);
@@ -87,10 +136,8 @@ impl Mempool {
         if !self.claims.claim_transaction(&transaction) {
             self.hold_duplicate(effects, &id);
         }
-        // As long as ranking blocks can carry them, urgent transactions are too few to waste bandwidth.
-        let is_immediate = has_priority && is_urgent && self.traffic.fits_bodies(limits, true);
         let (mut ready_time, mut seal_interval) = (effects.now, Duration::ZERO);
-        if self.traffic.is_link_busy(limits) && !is_immediate {
+        if self.traffic.is_link_busy(limits) && !is_urgent {
             ready_time += self
                 .claims
                 .get_claim_wait(effects, self.flow.lane.has_backlog());
@@ -98,11 +145,10 @@ impl Mempool {
             seal_interval = self.traffic.get_seal_interval(limits, pool_count);
         }
         // A bundle costs every node as much CPU time as several transactions.
-        if self.flow.lane.waits.is_quorum_slow() && !is_immediate {
+        if self.flow.lane.slow_quorum.is_quorum_slow() && !is_urgent {
             seal_interval = seal_interval.max(limits.certification_delay / 4);
         }
-        // A bundle of its own costs every node its overhead, and gains nothing without a backlog.
-        let class = if is_immediate || has_priority && self.flow.lane.has_backlog() {
+        let class = if is_urgent {
             BundleClass::Urgent
         } else if transaction.has_plutus_scripts() && self.flow.lane.has_script_backlog() {
             BundleClass::DeferredScripts

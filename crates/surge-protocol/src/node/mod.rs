@@ -246,6 +246,7 @@ impl Node {
         );
         (self.sync).check_evidence(effects, &self.finality, &self.clock);
         self.endorsement.validation_window = self.mempool.get_validation_window();
+        self.endorsement.capacity_fraction = self.mempool.get_capacity_fraction();
         self.endorsement.handle_tick(effects);
         self.votes.handle_tick(effects);
         let load = HostLoad {
@@ -253,8 +254,8 @@ impl Node {
             job_wait: effects
                 .jobs
                 .get_delay(effects.now, crate::JobPriority::Unreferenced),
-            is_lending_uplink: self.diffusion.is_lending_uplink(effects),
-            loan_delay: self.diffusion.get_loan_delay(effects.now),
+            is_release_throttled: self.diffusion.is_lending_uplink(effects),
+            throttle_delay: self.diffusion.get_loan_delay(effects.now),
             is_near_origin_limit: self.diffusion.is_near_origin_limit(),
         };
         self.mempool.handle_tick(effects, load);

@@ -67,9 +67,6 @@ fn without_selection_a_minute_is_admitted_and_then_release_stops_except_for_urge
     assert!(node.get_metric("mempool_queued_bytes") > 10 * SLOW_BYTES_PER_S);
     assert_eq!(sealed_counts[110], sealed_counts[149]);
     assert_eq!(node.get_metric("mempool_saturated"), 1);
-    assert!(
-        node.get_metric("mempool_fee_per_byte") > network.genesis.parameters.ledger.fee_per_byte
-    );
 
     let liquidation = create_bid(&network, 3_000, 1_000);
     node.submit_transaction(&liquidation).unwrap();
@@ -91,7 +88,7 @@ fn an_urgent_fee_is_admitted_while_the_backlog_of_an_outage_drains() {
     node.announce_endorser_block(&data);
     node.commit_branch();
     node.advance_seconds(1);
-    assert_eq!(count_admitted(&mut node, 2_000..2_001), 0);
+    assert!(node.get_metric("mempool_queued_bytes") > 20 * SLOW_BYTES_PER_S);
     let liquidation = create_bid(&network, 3_000, 1_000);
     node.submit_transaction(&liquidation).unwrap();
     node.advance_seconds(1);
@@ -121,30 +118,42 @@ pub fn create_congested_node(network: &TestNetwork) -> TestNode {
 }
 
 #[test]
-fn rising_fees_bypass_neither_admission_nor_release() {
+fn rising_fees_do_not_bypass_release() {
     let network = create_slow_network();
     let mut node = create_congested_node(&network);
     // Both floods offer ten times the capacity for 2 s.
-    let [cheap_count, bid_count] = [0, 1].map(|flood_index| {
-        let is_admitted = |&index: &usize| {
+    for flood_index in [0, 1] {
+        for index in 0..200 {
             if index % 10 == 0 {
                 node.advance_step();
             }
-            let fee_percent = 100 + flood_index * (100 + 20 * index);
+            let fee_percent = 100 + flood_index * (80 + index / 2);
             let bid = create_padded_bid(&network, 200 * flood_index + index, fee_percent as u64);
-            node.submit_transaction(&bid).is_ok()
-        };
-        (0..200).filter(is_admitted).count()
-    });
-    assert!(
-        (5..cheap_count).contains(&bid_count),
-        "{bid_count} after {cheap_count}"
-    );
+            let _ = node.submit_transaction(&bid);
+        }
+    }
     assert!(
         node.get_sealed_ids().len() < 36,
         "{} sealed",
         node.get_sealed_ids().len()
     );
+}
+
+#[test]
+fn an_urgent_fee_is_refused_only_behind_those_that_pay_as_much() {
+    let network = create_slow_network();
+    let mut node = create_congested_node(&network);
+    assert!(count_admitted(&mut node, 0..600) < 600);
+    let mut submit_bid = |index, fee_percent| {
+        node.submit_transaction(&create_padded_bid(&network, index, fee_percent))
+    };
+    let bid_count = (1_000..2_000)
+        .take_while(|&index| submit_bid(index, 500).is_ok())
+        .count();
+    // Ranking blocks carry 315 of them within the certification delay.
+    assert!((300..330).contains(&bid_count), "{bid_count} bids");
+    assert!(submit_bid(2_000, 400).is_err());
+    submit_bid(2_001, 1_000).unwrap();
 }
 
 #[test]
@@ -165,7 +174,7 @@ fn the_oldest_transactions_keep_a_part_of_the_release_while_higher_fees_wait() {
             .count()
     });
     assert!(
-        cheap_count == bid_count && (3..cheap.len()).contains(&bid_count),
+        bid_count >= 2 && (2 * bid_count..cheap.len()).contains(&cheap_count),
         "{cheap_count} cheap, {bid_count} bids"
     );
 }
@@ -176,12 +185,12 @@ fn the_published_floor_refuses_only_fees_that_admission_refuses() {
     let mut node = TestNode::new(&network);
     let [cheap, bid] =
         [100, 200].map(|percent| create_bid(&network, 1_000 + percent as usize, percent));
-    assert_eq!(count_admitted(&mut node, 0..70), 70);
-    node.submit_transaction(&create_bid(&network, 90, 300))
+    assert_eq!(count_admitted(&mut node, 0..200), 200);
+    node.submit_transaction(&create_bid(&network, 290, 300))
         .unwrap();
     node.load.download_backlog_bytes = 2 * SLOW_BYTES_PER_S;
     node.receive_transactions(&create_payments(&network, 500..530));
-    node.advance_seconds(1);
+    node.advance_seconds(4);
     assert_eq!(
         node.fee_floor.find_underpaying_id(cheap.bytes()),
         Some(cheap.id())
@@ -194,9 +203,14 @@ fn the_published_floor_refuses_only_fees_that_admission_refuses() {
     node.submit_transaction(&cheap).unwrap();
 
     node.load.download_backlog_bytes = 0;
-    node.advance_seconds(20);
+    for _ in 0..8 {
+        if node.select_endorser_block(u64::MAX).is_some() {
+            node.commit_pool();
+        }
+        node.advance_seconds(5);
+    }
     assert_eq!(node.fee_floor.find_underpaying_id(cheap.bytes()), None);
-    assert_eq!(node.get_sealed_ids().len(), 72);
+    assert_eq!(node.get_sealed_ids().len(), 202);
 }
 
 #[test]
@@ -218,9 +232,9 @@ fn a_pause_of_the_lane_lowers_the_capacity_only_while_jobs_wait() {
 }
 
 #[test]
-fn a_gateway_queues_at_most_20_s_of_the_capacity() {
+fn a_gateway_queues_at_most_40_s_of_the_capacity() {
     let mut node = TestNode::new(&create_slow_network());
-    assert_eq!(count_admitted(&mut node, 0..400), 201);
+    assert_eq!(count_admitted(&mut node, 0..800), 400);
 }
 
 #[test]
@@ -334,92 +348,18 @@ fn costly_transactions_have_a_work_budget_that_ordinary_ones_do_not_need() {
 }
 
 #[test]
-fn a_burst_of_rising_fees_bypasses_neither_admission_nor_release() {
+fn a_burst_of_rising_fees_does_not_bypass_release() {
     let network = create_slow_network();
     let mut node = create_congested_node(&network);
-    let cheap_count = count_admitted(&mut node, 0..400);
-    let bids =
-        (0..400).map(|index| create_padded_bid(&network, 400 + index, 200 + 20 * index as u64));
-    let bid_count = bids
-        .filter(|bid| node.submit_transaction(bid).is_ok())
-        .count();
-    assert!(
-        (5..cheap_count).contains(&bid_count),
-        "{bid_count} after {cheap_count}"
-    );
+    count_admitted(&mut node, 0..400);
+    for index in 0..400 {
+        let bid = create_padded_bid(&network, 400 + index, 180 + index as u64 / 4);
+        let _ = node.submit_transaction(&bid);
+    }
     node.advance_seconds(4);
     assert!(
         node.get_sealed_ids().len() < 36,
         "{} sealed",
         node.get_sealed_ids().len()
     );
-}
-
-/// Offers 1,000 transactions of 1 to 1.5 times the minimum fee, which no block takes. `byte_count`
-/// is what the manual's formula counts for one of them, beyond its size. The backlog must raise
-/// `metric_name` and not `other_metric_name`.
-fn assert_recommended_surplus_is_admitted(
-    [metric_name, other_metric_name]: [&str; 2],
-    byte_count: u64,
-    begin_transaction: impl Fn(&TestNetwork, usize) -> surge_ledger::TransactionBuilder,
-) {
-    let network = create_network();
-    let mut node = TestNode::new(&network);
-    let create_bid = |index, fee_percent| {
-        network.sign_transaction(begin_transaction(&network, index).set_fee_percent(fee_percent))
-    };
-    assert_eq!(node.get_metric(metric_name), 0);
-    for index in 0..1_000 {
-        if node
-            .submit_transaction(&create_bid(index, 100 + index as u64 % 50))
-            .is_err()
-        {
-            break;
-        }
-        node.advance_step();
-    }
-    let minimum = create_bid(1_000, 100);
-    let result = node.submit_transaction(&minimum);
-    assert!(
-        matches!(result, Err(SubmitError::Overloaded { .. })),
-        "{result:?}"
-    );
-    let surplus = node.get_metric(metric_name) * (minimum.size() as u64 + byte_count);
-    assert_eq!(node.get_metric(other_metric_name), 0);
-    let fee_percent = 100 + (100 * surplus).div_ceil(minimum.fee());
-    assert!(fee_percent < 200, "fee_percent is {fee_percent}");
-    (node.submit_transaction(&create_bid(1_000, fee_percent)))
-        .expect("the recommended fee was refused");
-    assert_eq!(
-        node.get_metric("mempool_fee_per_byte"),
-        network.genesis.parameters.ledger.fee_per_byte
-    );
-}
-
-#[test]
-fn the_recommended_surplus_is_admitted_during_a_backlog_for_ranking_blocks() {
-    let metric_names = [
-        "mempool_ranking_surplus_per_byte",
-        "mempool_surplus_per_byte",
-    ];
-    assert_recommended_surplus_is_admitted(metric_names, 0, |network, index| {
-        crate::dependencies::add_registration(network.begin_payment(index), network).pad_to(5_000)
-    });
-}
-
-#[test]
-fn the_recommended_surplus_is_admitted_during_a_backlog_of_scripts() {
-    let units = surge_ledger::ExUnits {
-        memory: 1_000_000,
-        steps: 10_000_000_000,
-    };
-    let script = surge_ledger::costly::CostlyScript::create_succeeding(units);
-    let byte_count = units.steps / surge_protocol::mempool::STEPS_PER_BYTE;
-    let metric_names = [
-        "mempool_surplus_per_byte",
-        "mempool_ranking_surplus_per_byte",
-    ];
-    assert_recommended_surplus_is_admitted(metric_names, byte_count, |network, index| {
-        script.add_to(network.begin_payment(index), network.funds[index].0)
-    });
 }

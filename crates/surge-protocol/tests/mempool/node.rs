@@ -361,6 +361,35 @@ impl TestNode {
         });
     }
 
+    /// Commits an EB with every valid transaction of the pool.
+    pub fn commit_pool(&mut self) {
+        self.announce_endorser_block(&self.select_endorser_block(u64::MAX).unwrap());
+        self.commit_branch();
+    }
+
+    /// Adopts three blocks whose bodies have the highest fees of the pool, which holds `transactions`.
+    pub fn add_full_bodies(&mut self, transactions: &[Transaction]) {
+        for _ in 0..3 {
+            let ids = self.select_body(self.network.genesis.parameters.max_body_bytes - 1_000);
+            let find_transaction = |id| {
+                transactions
+                    .iter()
+                    .find(|transaction| transaction.id() == id)
+            };
+            self.add_body(&Vec::from_iter(
+                ids.into_iter().filter_map(find_transaction),
+            ));
+        }
+    }
+
+    pub fn collect_sealed(&self) -> Vec<Transaction> {
+        Vec::from_iter(
+            self.sealed
+                .iter()
+                .flat_map(|bundle| bundle.transactions.clone()),
+        )
+    }
+
     /// Discards the live branch and all unconfirmed blocks.
     pub fn roll_back_chain(&mut self) {
         self.chain.unconfirmed.clear();

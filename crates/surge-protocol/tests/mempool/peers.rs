@@ -1,10 +1,9 @@
 //! Claims and forwarding between mempools.
 
 use surge_consensus::testing::TestNetwork;
-use surge_ledger::{Coin, Datum, Output, Value};
 use surge_protocol::{
-    PeerId, SubmitError,
-    mempool::{EncodedTransaction, MempoolMessage, WaitReport},
+    PeerId,
+    mempool::{CpuReport, EncodedTransaction, MempoolMessage},
 };
 
 use crate::{congestion::count_admitted, node::*};
@@ -206,36 +205,6 @@ fn refusals_of_unverified_transactions_take_a_bounded_part_of_the_link() {
 }
 
 #[test]
-fn reported_waits_have_a_bounded_effect_and_only_with_stake_and_late_selection() {
-    let report = WaitReport {
-        link_wait_ms: u16::MAX,
-        job_wait_ms: u16::MAX,
-        ..WaitReport::default()
-    };
-    let cases: [(&[usize], bool, bool, bool); 3] = [
-        (&[0, 2], true, true, true),
-        (&[0, 2], false, true, false),
-        (&[0, 2], true, false, false),
-    ];
-    for (senders, has_stake, is_selection_late, is_throttled) in cases {
-        let mut node = create_nodes(&create_network()).remove(1);
-        node.mempool.update_peer_stakes(|_| has_stake);
-        let full_rate = node.get_metric("mempool_window_bytes");
-        for sender in senders {
-            deliver_message(&mut node, *sender, MempoolMessage::Waits(report));
-        }
-        node.advance_seconds(if is_selection_late { 10 } else { 1 });
-        assert_eq!(
-            node.get_metric("mempool_window_bytes") < full_rate,
-            is_throttled,
-            "{senders:?}, {has_stake}, {is_selection_late}"
-        );
-        // The node has a share of a sixth, and keeps a gain of over a quarter.
-        assert!(node.get_metric("mempool_window_bytes") > full_rate / 24);
-    }
-}
-
-#[test]
 fn a_transaction_whose_bundle_was_lost_is_bundled_by_another_pool() {
     let network = create_network();
     let mut nodes = create_nodes(&network);
@@ -249,12 +218,12 @@ fn a_transaction_whose_bundle_was_lost_is_bundled_by_another_pool() {
 }
 
 /// Connects `pool_count` pools, of which `node` has dialed 0 to 5, and delivers `report` from `senders`.
-pub fn report_from_pools(
+fn report_from_pools(
     network: &TestNetwork,
     node: &mut TestNode,
     pool_count: u64,
     senders: std::ops::Range<usize>,
-    report: WaitReport,
+    report: CpuReport,
 ) {
     for index in 0..pool_count {
         let identity = network.wallet_key.public_key();
@@ -263,17 +232,15 @@ pub fn report_from_pools(
     }
     node.mempool.update_peer_stakes(|_| true);
     for sender in senders {
-        deliver_message(node, sender, MempoolMessage::Waits(report));
+        deliver_message(node, sender, MempoolMessage::Cpu(report));
     }
 }
 
 #[test]
 fn only_most_of_the_dialed_peers_can_report_a_slow_quorum() {
-    let report = WaitReport {
-        job_wait_ms: u16::MAX,
+    let report = CpuReport {
         is_slow: true,
         has_slow_peers: true,
-        ..WaitReport::default()
     };
     for (senders, expected) in [(4..12, false), (0..3, true)] {
         let network = create_slow_network();
@@ -348,77 +315,17 @@ fn peers_without_stake_do_not_prolong_the_pause_after_a_refusal() {
     assert_eq!(count_sealed(&nodes), payments.len());
 }
 
-#[test]
-fn only_most_of_the_dialed_peers_can_raise_the_common_floor() {
-    let report = WaitReport {
-        floor_surplus: u64::MAX,
-        ..WaitReport::default()
-    };
-    let network = create_slow_network();
-    let payments = create_payments(&network, 0..400);
-    let bid = network.sign_transaction(network.begin_payment(400).set_fee_percent(1_000));
-    for (senders, is_admitted) in [(0..0, true), (0..12, false), (3..16, true)] {
-        let mut node = TestNode::new(&network);
-        report_from_pools(&network, &mut node, 16, senders.clone(), report);
-        node.advance_seconds(2);
-        for payment in &payments {
-            let _ = node.submit_transaction(payment);
-        }
-        assert_eq!(
-            node.submit_transaction(&bid).is_ok(),
-            is_admitted,
-            "{senders:?}"
-        );
-    }
-}
-
-/// Returns the fee that a node with a backlog recommends, after only its inbound peers have reported
-/// `ordinary_surplus`.
-fn measure_recommended_fee(ordinary_surplus: Coin) -> Coin {
-    measure_fee_with_dialed_peers(ordinary_surplus, 6)
-}
-
-pub fn measure_fee_with_dialed_peers(ordinary_surplus: Coin, dialed_count: u64) -> Coin {
-    let network = create_slow_network();
-    let mut node = TestNode::new(&network);
-    let report = WaitReport {
-        ordinary_surplus,
-        ..WaitReport::default()
-    };
-    report_from_pools(&network, &mut node, 16, 6..16, report);
-    for index in dialed_count..6 {
-        node.mempool.remove_peer(&mut node.effects, PeerId(index));
-    }
-    node.advance_seconds(2);
-    assert!(count_admitted(&mut node, 0..400) > 0);
-    node.get_metric("mempool_fee_per_byte")
-}
-
-#[test]
-fn the_largest_reported_surplus_does_not_abort_a_node() {
-    assert!(measure_recommended_fee(Coin::MAX) >= measure_recommended_fee(0));
-}
-
-#[test]
-fn inbound_pools_alone_cannot_raise_the_recommended_fee() {
-    assert_eq!(
-        measure_recommended_fee(1_000_000),
-        measure_recommended_fee(0),
-        "inbound peers changed mempool_fee_per_byte"
-    );
-}
-
 /// The quorum is lost for 40 s. The reports of a slow quorum end after 20 s.
 #[test]
 fn a_lost_quorum_admits_again_once_peers_stop_reporting_a_slow_cpu() {
     let [control_count, admitted_count] = [false, true].map(|has_slow_peers| {
         let network = create_slow_network();
         let mut node = TestNode::new(&network);
-        let report = WaitReport {
+        let report = CpuReport {
             has_slow_peers,
-            ..WaitReport::default()
+            ..CpuReport::default()
         };
-        for (seconds, report) in [(0..20, report), (20..40, WaitReport::default())] {
+        for (seconds, report) in [(0..20, report), (20..40, CpuReport::default())] {
             report_from_pools(&network, &mut node, 6, 0..6, report);
             for second in seconds {
                 count_admitted(&mut node, 8 * second..8 * second + 8);
@@ -435,130 +342,38 @@ fn a_lost_quorum_admits_again_once_peers_stop_reporting_a_slow_cpu() {
 }
 
 #[test]
-fn the_recommended_fee_is_admitted_above_the_floor_of_the_peers() {
+fn a_child_at_another_node_moves_its_parent_ahead_of_the_backlog() {
     let network = create_slow_network();
-    let mut node = TestNode::new(&network);
-    let report = WaitReport {
-        floor_surplus: 1_000,
-        ..WaitReport::default()
-    };
-    report_from_pools(&network, &mut node, 6, 0..6, report);
-    node.advance_seconds(2);
-    assert!(count_admitted(&mut node, 0..400) < 400);
-    node.advance_step();
-    let fee_per_byte = node.get_metric("mempool_fee_per_byte");
-    let parameters = &node.chain.tip().praos.context().parameters.ledger;
-    let bid = (100..)
-        .map(|fee_percent| create_bid(&network, 400, fee_percent))
-        .find(|bid| bid.fee() >= parameters.fee_constant + fee_per_byte * bid.size() as Coin);
-    let surplus_per_byte = node.get_metric("mempool_surplus_per_byte");
-    node.submit_transaction(&bid.unwrap()).unwrap();
-
-    let units = surge_ledger::ExUnits {
-        memory: 100_000,
-        steps: 1_000_000_000,
-    };
-    let script = surge_ledger::costly::CostlyScript::create_succeeding(units);
-    let create_mint = |fee_percent| {
-        let builder = network.begin_payment(401).set_fee_percent(fee_percent);
-        network.sign_transaction(script.add_to(builder, network.funds[401].0))
-    };
-    let minimum = create_mint(100);
-    let byte_count = minimum.size() as Coin + units.steps / surge_protocol::mempool::STEPS_PER_BYTE;
-    let mint = (100..)
-        .map(create_mint)
-        .find(|mint| mint.fee() >= minimum.fee() + surplus_per_byte * byte_count);
-    node.submit_transaction(&mint.unwrap()).unwrap();
+    let mut nodes = create_nodes(&network);
+    let backlog = crate::outage::fill_backlog(&mut nodes[0]);
+    nodes[0].advance_seconds(10);
+    crate::outage::end_outage(&mut nodes[0]);
+    let parent = backlog.last().unwrap();
+    let result = nodes[2].submit_transaction(&network.create_child(parent));
+    assert!(result.is_err(), "the parent has left its node already");
+    run_nodes(&mut nodes, 6);
+    let sealed_ids = nodes[0].get_sealed_ids();
+    assert!(sealed_ids.contains(&parent.id()));
+    assert!(!sealed_ids.contains(&backlog[backlog.len() - 2].id()));
 }
 
 #[test]
-fn the_recommended_fee_covers_the_outputs_that_a_transaction_reads() {
-    let network = create_slow_network();
-    let mut node = TestNode::new(&network);
-    let datum = surge_crypto::codec::encode(&vec![u32::MAX; 2_400]);
-    let output = Output::with_attachments(
-        &network.wallet_address,
-        &Value::from_coin(60_000_000),
-        Some(Datum::Inline(&datum)),
-        None,
-    )
-    .unwrap();
-    let creator = network.sign_transaction(network.begin_payment(400).add_output(output.clone()));
-    node.add_body(&[&creator]);
-    let (reference, _) = (creator.iter_outputs())
-        .find(|(_, created)| created.to_output() == output)
-        .unwrap();
-    let report = WaitReport {
-        floor_surplus: 1_000,
-        ..WaitReport::default()
-    };
-    report_from_pools(&network, &mut node, 6, 0..6, report);
-    node.advance_seconds(2);
-    assert!(count_admitted(&mut node, 0..400) < 400);
-    node.advance_step();
-    let surplus_per_byte = node.get_metric("mempool_surplus_per_byte");
-    let units = surge_ledger::ExUnits {
-        memory: 100_000,
-        steps: 10_000_000,
-    };
-    let script = surge_ledger::costly::CostlyScript::create_succeeding(units);
-    let create_reader = |fee_percent| {
-        let builder = network.begin_payment(401).set_fee_percent(fee_percent);
-        let builder = script.add_to(builder, network.funds[401].0);
-        network.sign_transaction(builder.add_reference_input(reference, &output))
-    };
-    let minimum = create_reader(100);
-    let mut submit_reader = |input_bytes: usize| {
-        let byte_count = (minimum.size() + input_bytes / 6) as Coin
-            + units.steps / surge_protocol::mempool::STEPS_PER_BYTE;
-        let fee = minimum.fee() + surplus_per_byte * byte_count;
-        let mut readers = (100..).map(create_reader);
-        node.submit_transaction(&readers.find(|reader| reader.fee() >= fee).unwrap())
-    };
-    let result = submit_reader(0);
-    assert!(
-        matches!(result, Err(SubmitError::Overloaded { .. })),
-        "{result:?}"
-    );
-    submit_reader(output.bytes().len() + network.funds[401].1.bytes().len()).unwrap();
-}
-
-#[test]
-fn inbound_pools_cannot_raise_the_recommended_fee_of_a_node_with_three_dialed_pools() {
-    assert_eq!(
-        measure_fee_with_dialed_peers(1_000_000, 3),
-        measure_fee_with_dialed_peers(0, 3),
-        "inbound peers changed mempool_fee_per_byte"
-    );
-}
-
-/// Returns a node without stake or clients, whose six pools send `report`.
-pub fn create_idle_gateway(network: &TestNetwork, report: WaitReport) -> TestNode {
-    let mut node = TestNode::with_key(network, &network.wallet_key);
-    report_from_pools(network, &mut node, 6, 0..6, report);
-    node.advance_seconds(2);
-    node
-}
-
-#[test]
-fn an_idle_gateway_recommends_a_fee_that_its_overloaded_pools_admit() {
-    let network = create_slow_network();
-    let min_fee_per_byte = network.genesis.parameters.ledger.fee_per_byte;
-    // Pools that refuse only the minimum fee report no floor.
-    for (floor_surplus, drain_wait_ms, expected_range) in
-        [(0, 0, 0..1), (0, 6_000, 1..100), (1_000, 0, 1_000..1_100)]
-    {
-        let report = WaitReport {
-            floor_surplus,
-            ordinary_surplus: floor_surplus,
-            drain_wait_ms,
-            ..WaitReport::default()
-        };
-        let node = create_idle_gateway(&network, report);
-        let surplus = node.get_metric("mempool_fee_per_byte") - min_fee_per_byte;
-        assert!(
-            expected_range.contains(&surplus),
-            "surplus is {surplus} after {report:?}"
-        );
+fn one_peer_neither_floods_missing_parents_nor_displaces_those_of_another() {
+    let mut node = create_nodes(&create_network()).remove(1);
+    for index in 0..20 {
+        let keys = Vec::from_iter(5_000 * index..5_000 * (index + 1));
+        deliver_message(&mut node, 0, MempoolMessage::MissingParents(keys));
+        if index == 19 {
+            deliver_message(&mut node, 2, MempoolMessage::MissingParents(vec![u32::MAX]));
+        }
+        node.advance_step();
     }
+    let collect_keys = |receiver| {
+        Vec::from_iter(node.sent.iter().flat_map(|sent| match sent {
+            (peer, MempoolMessage::MissingParents(keys)) if *peer == receiver => keys.clone(),
+            _ => Vec::new(),
+        }))
+    };
+    assert!((2_000..=3_000).contains(&collect_keys(PeerId(2)).len()));
+    assert_eq!(collect_keys(PeerId(0)), [u32::MAX]);
 }

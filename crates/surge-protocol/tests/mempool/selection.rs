@@ -480,6 +480,7 @@ fn the_recommended_fee_outbids_the_backlog_of_a_stalled_lane() {
     let bids = Vec::from_iter((100..1_600).map(|index| create_bid(&network, index, 150)));
     node.receive_transactions(&bids);
     node.advance_seconds(5);
+    node.add_full_bodies(&bids);
     let surplus = node.get_metric("mempool_fee_per_byte") - min_fee_per_byte;
     let payment = network.create_payment(0);
     let extra_percent = (100 * surplus * payment.size() as u64).div_ceil(payment.fee());

@@ -255,5 +255,5 @@ fn eb_is_small_enough_for_a_voter_that_lacks_all_of_it() {
     let plan = endorsement.plan_block(config.get_slot_start(1), &config.initial_parameters, 1);
     let link_bytes_per_s = crate::NodeSettings::default().link_bytes_per_s;
     let transfer_ms = plan.announcement.unwrap().available_bytes * 1_000 / link_bytes_per_s;
-    assert_eq!(transfer_ms, config.initial_timing.vote_deadline_ms / 3);
+    assert_eq!(transfer_ms, config.initial_timing.vote_deadline_ms / 9);
 }

@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use foldhash::HashMap;
-use surge_consensus::Timestamp;
+use surge_consensus::{Manifest, Timestamp};
 use surge_crypto::ed25519;
+use surge_ledger::LedgerParameters;
 
 use super::{BundlePool, Mask, examination::EXAMINATION_DELAY, iter_masked};
 use crate::mempool::fees::{FeeHistogram, FeeLevel};
@@ -43,14 +44,13 @@ impl ResourceQueue {
 /// The valid transactions that no EB has selected.
 #[derive(Debug, Default)]
 pub(in crate::mempool) struct Backlog {
-    /// Bundle bytes that wait for an EB, and those of them that overtake the others.
+    /// Bundle bytes that wait for an EB.
     pub unselected_bytes: u64,
-    pub priority_bytes: u64,
     /// Bytes that only ranking blocks can carry.
     pub bodies: ResourceQueue,
     /// Work of the checked scripts that EBs had no room for.
     pub scripts: ResourceQueue,
-    /// Bytes that compete with an urgent transaction for ranking blocks while the lane is stalled.
+    /// Bytes that no block has. Those of a bundle that is not urgent count at its lowest fee.
     pub uncommitted: FeeHistogram,
 }
 
@@ -62,18 +62,22 @@ fn take_bytes(remaining_bytes: &mut u64, max_bytes: u64) -> u64 {
 }
 
 impl BundlePool {
-    /// Measures the backlog. Bundles above `ordinary_level` may have priority. New bundles may
-    /// be spam, so they count with at most `max_unexamined_bytes`.
+    /// Measures the backlog. New bundles may be spam,
+    /// so they count with at most `max_unexamined_bytes`.
     pub fn measure_backlog(
         &self,
         now: Timestamp,
-        ordinary_level: FeeLevel,
+        parameters: &LedgerParameters,
         is_lane_late: bool,
         mut max_unexamined_bytes: u64,
     ) -> Backlog {
         let mut backlog = Backlog::default();
         let mut spam_bytes = self.predict_spam_bytes(now);
-        for entry in self.entries.values().filter(|entry| entry.uncommitted != 0) {
+        let slot = self.config.get_slot(now);
+        let entries = self.entries.values().filter(|entry| {
+            entry.uncommitted != 0 && !entry.bundle.bundle.is_expired(&self.config, slot)
+        });
+        for entry in entries {
             let (bundle, level) = (&entry.bundle, entry.summary.min_level);
             let valid = !(entry.obsolete | entry.unchecked | entry.blocked | entry.rejected);
             let open = entry.unselected & valid;
@@ -94,17 +98,25 @@ impl BundlePool {
                     bytes = take_bytes(&mut max_unexamined_bytes, bytes);
                 }
                 backlog.unselected_bytes += bytes;
-                if bundle.bundle.is_urgent() && level > ordinary_level {
-                    backlog.priority_bytes += bytes;
+            }
+            if age > EXAMINATION_DELAY || !spam_bytes.contains_key(bundle.bundle.origin()) {
+                // Without a quorum, a child stays blocked on its pending parent.
+                let mask = entry.uncommitted & (valid | entry.blocked * Mask::from(is_lane_late));
+                if bundle.bundle.is_urgent() {
+                    for (_, transaction) in iter_masked(&bundle.transactions, mask) {
+                        let level = FeeLevel::from_transaction(parameters, transaction);
+                        backlog
+                            .uncommitted
+                            .add_amount(level, transaction.size() as u64);
+                    }
+                } else {
+                    backlog.uncommitted.add_amount(level, count_bytes(mask));
                 }
             }
             // Until its examination, spam could claim all of a small resource.
             if age <= EXAMINATION_DELAY {
                 continue;
             }
-            backlog
-                .uncommitted
-                .add_amount(level, count_bytes(entry.uncommitted & valid));
             if open & entry.ranking_only != 0 {
                 let transactions = iter_masked(&bundle.transactions, open & entry.ranking_only);
                 let bytes = transactions.map(|(_, transaction)| transaction.size() as u64);
@@ -117,6 +129,28 @@ impl BundlePool {
             }
         }
         backlog
+    }
+
+    /// Returns the wait that the origins of half of the bytes of `manifest` state, in seconds.
+    pub fn find_median_wait(&self, manifest: &Manifest) -> u8 {
+        let mut waits = Vec::from_iter(manifest.entries().iter().filter_map(|entry| {
+            let report = self.get_bundle(entry.bundle)?.bundle.queue_report();
+            Some((
+                report.unwrap_or_default().wait_s,
+                u64::from(entry.bundle_bytes),
+            ))
+        }));
+        waits.sort_unstable();
+        let mut remaining_bytes = waits
+            .iter()
+            .map(|(_, bytes)| bytes)
+            .sum::<u64>()
+            .div_ceil(2);
+        let median = waits.into_iter().find(|(_, bytes)| {
+            take_bytes(&mut remaining_bytes, *bytes);
+            remaining_bytes == 0
+        });
+        median.map_or(0, |(wait_s, _)| wait_s)
     }
 
     /// Predicts, by origin, the bytes of unexamined bundles that have no valid transaction: as many as

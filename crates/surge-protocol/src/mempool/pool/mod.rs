@@ -30,8 +30,7 @@ use self::{
 use super::{
     JobOutput, MempoolJobResult,
     batches::{AppliedBatch, Change, Views, iter_block_batches},
-    fees::{FeeLevel, Summary},
-    flow::AdmissionController,
+    fees::Summary,
     pending::{BundleIndex, Group, GroupChange, Source},
 };
 use crate::{Effects, Job, JobPriority, cost, store::restore_bundle};
@@ -216,13 +215,7 @@ impl BundlePool {
         });
     }
 
-    pub fn apply_change(
-        &mut self,
-        effects: &mut Effects,
-        change: &Change,
-        views: &Views,
-        flow: &mut AdmissionController,
-    ) {
+    pub fn apply_change(&mut self, effects: &mut Effects, change: &Change, views: &Views) {
         let encodings = change
             .old
             .blocks
@@ -252,20 +245,11 @@ impl BundlePool {
         if change.iter_removed().next().is_some() {
             self.reopen_removed(effects, change);
         }
-        let (config, parameters) = (self.config.clone(), &views.get_context().parameters.ledger);
+        let config = self.config.clone();
         for batch in change.iter_added() {
             let mut arrival_times = Vec::new();
             self.update_entries([batch].into_iter(), |entry, mask| {
                 entry.unselected &= !mask;
-                let transactions = &entry.bundle.transactions;
-                let mean_bytes = u64::from(entry.bundle.bundle.size()) / transactions.len() as u64;
-                for (_, transaction) in iter_masked(transactions, mask) {
-                    let work = transaction.get_stateless_work();
-                    flow.record_selection(
-                        FeeLevel::new(parameters, transaction, work, 0),
-                        mean_bytes,
-                    );
-                }
                 // An overloaded node receives bundles long after the producers have.
                 let seal_time = config.get_slot_start(entry.bundle.bundle.slot());
                 arrival_times.extend(

@@ -1,0 +1,89 @@
+//! A lost quorum, and the backlog that it leaves.
+
+use itertools::Itertools;
+
+use crate::{congestion::create_padded_bid, node::*};
+
+/// Admits 80% of the capacity for a minute in which nothing is certified.
+pub fn fill_backlog(node: &mut TestNode) -> Vec<Transaction> {
+    let payments = create_payments(&node.network, 0..480);
+    for chunk in payments.chunks(8) {
+        for payment in chunk {
+            node.submit_transaction(payment).unwrap();
+        }
+        node.advance_seconds(1);
+    }
+    assert_eq!(node.get_metric("mempool_outage"), 1);
+    payments
+}
+
+/// Commits the bundles that have waited.
+pub fn end_outage(node: &mut TestNode) {
+    node.commit_pool();
+    node.advance_seconds(3);
+    assert_eq!(node.get_metric("mempool_outage"), 0);
+}
+
+#[test]
+fn the_backlog_drains_behind_new_transactions_and_each_is_bundled_once() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    let backlog = fill_backlog(&mut node);
+    assert!(node.get_sealed_ids().len() < backlog.len() * 2 / 3);
+    node.advance_seconds(10);
+    end_outage(&mut node);
+
+    let payments = create_payments(&network, 1_000..1_008);
+    let child = network.create_child(backlog.last().unwrap());
+    for transaction in payments.iter().chain([&child]) {
+        node.submit_transaction(transaction).unwrap();
+    }
+    node.advance_seconds(3);
+    let sealed_ids = node.get_sealed_ids();
+    for transaction in payments.iter().chain([&child]) {
+        assert!(sealed_ids.contains(&transaction.id()));
+    }
+    assert!(!sealed_ids.contains(&backlog[400].id()));
+
+    for _ in 0..20 {
+        node.commit_pool();
+        node.advance_seconds(4);
+        if node.get_metric("mempool_queued_bytes") == 0 {
+            break;
+        }
+    }
+    let sealed_ids = node.get_sealed_ids();
+    assert_eq!(sealed_ids.len(), backlog.len() + payments.len() + 1);
+    assert!(sealed_ids.iter().all_unique());
+}
+
+#[test]
+fn an_outage_lowers_no_estimate() {
+    let mut node = TestNode::new(&create_slow_network());
+    fill_backlog(&mut node);
+    node.advance_seconds(120);
+    assert_eq!(node.get_metric("mempool_capacity_bytes"), SLOW_BYTES_PER_S);
+}
+
+#[test]
+fn an_urgent_child_takes_its_parent_out_of_the_backlog_if_it_pays_for_both() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    let backlog = fill_backlog(&mut node);
+    let liquidation = create_padded_bid(&network, 2_000, 1_000);
+    node.submit_transaction(&liquidation).unwrap();
+    let [cheap, urgent] = [(478, 100), (479, 1_000)].map(|(index, fee_percent)| {
+        let child = begin_child(&[&backlog[index]]).set_fee_percent(fee_percent);
+        let child = network.sign_transaction(child);
+        node.submit_transaction(&child).unwrap();
+        child
+    });
+    node.advance_step();
+    node.advance_step();
+    let sealed_ids = node.get_sealed_ids();
+    assert_eq!(
+        sealed_ids[sealed_ids.len() - 3..],
+        collect_ids([&liquidation, &backlog[479], &urgent])
+    );
+    assert!(!sealed_ids.contains(&cheap.id()));
+}
