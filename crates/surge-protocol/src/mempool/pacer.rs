@@ -146,8 +146,9 @@ impl ReleasePacer {
             true => self.max_bytes_per_s / 3.0,
             false => self.max_bytes_per_s,
         };
+        let gains = lane.compute_gains();
         let [bytes_per_s, backlog_bytes_per_s] =
-            (lane.compute_gains()).map(|gain| lane.get_capacity() * gain * self.share * weight);
+            gains.map(|gain| lane.get_capacity() * gain * self.share * weight);
         self.bytes_per_s = bytes_per_s.min(link_bytes_per_s);
         (self.link_allowance).refill_bytes(interval, link_bytes_per_s);
         self.allowance.refill_bytes(interval, self.bytes_per_s);
@@ -159,7 +160,7 @@ impl ReleasePacer {
         let priority_bytes_per_s = self.share
             * match lane.is_paused() {
                 true => lane.limits().body_bytes_per_s as f64,
-                false => lane.get_capacity() * priority_fraction,
+                false => lane.get_capacity() * priority_fraction * gains[0].clamp(0.25, 1.0),
             };
         (self.priority_allowance).refill_bytes(interval, priority_bytes_per_s);
         self.spare_bytes = match lane.has_spare_capacity() && median_wait_s < 1.0 {

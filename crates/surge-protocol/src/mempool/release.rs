@@ -8,6 +8,7 @@ use surge_ledger::{TransactionId, VerifiedTransaction};
 use super::{
     MAINTENANCE_INTERVAL, Mempool, PROPAGATION_DELAY,
     bundler::{BundleClass, StagedTransaction},
+    fees::FeeLevel,
     get_next_multiple,
     lane::LaneState,
     local::{Entry, QueueClass, QueueOrder, Stage},
@@ -94,7 +95,7 @@ impl Mempool {
         let highest = get_head(QueueOrder::Fee).filter(|(_, head)| {
             let own_bytes = &sizes.in_flight_bytes;
             let is_new = self.get_age(now, head) < PROPAGATION_DELAY;
-            pacer.has_priority_allowance()
+            pacer.has_priority_allowance() && head.rank.level > FeeLevel::default()
                 // All nodes would release their queues together.
                 || is_new && flow.is_among_highest(head.rank, own_bytes)
         });

@@ -174,7 +174,7 @@ fn the_oldest_transactions_keep_a_part_of_the_release_while_higher_fees_wait() {
             .count()
     });
     assert!(
-        bid_count >= 2 && (2 * bid_count..cheap.len()).contains(&cheap_count),
+        (3..cheap.len()).contains(&bid_count) && (bid_count..cheap.len()).contains(&cheap_count),
         "{cheap_count} cheap, {bid_count} bids"
     );
 }

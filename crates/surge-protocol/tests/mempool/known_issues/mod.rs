@@ -1,5 +1,5 @@
 //! Expected failures: each test asserts the correct behaviour for a known issue of the README.
 
-mod original_limits;
+mod contests;
 mod pending_states;
 mod readers;
