@@ -10,12 +10,13 @@ use super::{
     fees::{FeeHistogram, FeeLevel},
     lane::{LaneMonitor, MAX_WAIT},
     local::Rank,
-    pacer::{MAX_PRIORITY_FRACTION, MIN_PRIORITY_FRACTION},
 };
 
 /// The longest predicted wait. The rest of the minute that users accept is for the highest fees to
 /// overtake, and for a gap between blocks.
 pub(super) const MAX_BURST_WAIT: Duration = Duration::from_secs(40);
+/// The wait that begins an overload if all fees are urgent. Most of the lane then overtakes.
+pub(super) const MAX_URGENT_BURST_WAIT: Duration = Duration::from_secs(16);
 /// The time in which an overload reduces a wait to its target. A shorter one makes the floor overshoot.
 const SETTLING_TIME: Duration = Duration::from_secs(60);
 
@@ -55,12 +56,9 @@ impl OverloadControl {
         let delay = lane.limits().certification_delay;
         let period = delay / 2;
         let total_bytes = self.admitted_bytes.sum_amounts() as f64;
-        // Urgent transactions will overtake each other, so a burst of them may queue less.
         let urgent_fraction = (self.urgent_bytes / total_bytes.max(1.0)).min(1.0);
-        let max_wait = MAX_BURST_WAIT.mul_f64(
-            1.0 - urgent_fraction * (MAX_PRIORITY_FRACTION - MIN_PRIORITY_FRACTION)
-                / (1.0 - MIN_PRIORITY_FRACTION),
-        );
+        let max_wait =
+            MAX_BURST_WAIT - (MAX_BURST_WAIT - MAX_URGENT_BURST_WAIT).mul_f64(urgent_fraction);
         let decay = period.div_duration_f64(period + interval);
         self.urgent_bytes *= decay;
         (self.admitted_bytes).limit_total((total_bytes * decay) as u64);

@@ -17,12 +17,12 @@ use super::{
     capacity::MovingRatio,
     lane::{LaneMonitor, SPARE_DIVISOR},
     local::Sizes,
-    overload::MAX_BURST_WAIT,
+    overload::{MAX_BURST_WAIT, MAX_URGENT_BURST_WAIT},
 };
 
 /// The bounds on the part of the lane that the highest fees take ahead of older transactions.
 pub(super) const MIN_PRIORITY_FRACTION: f64 = 1.0 / 6.0;
-pub(super) const MAX_PRIORITY_FRACTION: f64 = 2.0 / 3.0;
+const MAX_PRIORITY_FRACTION: f64 = 2.0 / 3.0;
 
 /// The node's new transactions that wait for release.
 #[derive(Clone, Copy, Debug)]
@@ -153,14 +153,17 @@ impl ReleasePacer {
         (self.link_allowance).refill_bytes(interval, link_bytes_per_s);
         self.allowance.refill_bytes(interval, self.bytes_per_s);
         (self.backlog_allowance).refill_bytes(interval, backlog_bytes_per_s);
-        // Overtaking must not delay any transaction beyond the wait of the longest burst.
-        let used_slack = (queue.predicted_wait.max(queue.age)).div_duration_f64(MAX_BURST_WAIT);
-        let priority_fraction = (1.0 - used_slack * (1.0 - MIN_PRIORITY_FRACTION))
-            .clamp(MIN_PRIORITY_FRACTION, MAX_PRIORITY_FRACTION);
+        // Overtaking falls as the oldest transaction, or a new one, nears the wait of the longest burst.
+        let wait = queue.predicted_wait.max(queue.age);
+        let slack = MAX_BURST_WAIT
+            .saturating_sub(wait)
+            .div_duration_f64(MAX_URGENT_BURST_WAIT);
+        let priority_fraction = MIN_PRIORITY_FRACTION
+            + (MAX_PRIORITY_FRACTION - MIN_PRIORITY_FRACTION) * slack.min(1.0);
         let priority_bytes_per_s = self.share
             * match lane.is_paused() {
                 true => lane.limits().body_bytes_per_s as f64,
-                false => lane.get_capacity() * priority_fraction * gains[0].clamp(0.25, 1.0),
+                false => lane.get_capacity() * priority_fraction * gains[0].clamp(0.5, 1.0),
             };
         (self.priority_allowance).refill_bytes(interval, priority_bytes_per_s);
         self.spare_bytes = match lane.has_spare_capacity() && median_wait_s < 1.0 {

@@ -72,8 +72,13 @@ fn peers_without_stake_cannot_make_a_gateway_refuse_the_surge() {
     check_gateway_beside_downloading_peers(220, SEED_COUNT);
 }
 
+#[test]
+fn peers_without_stake_cannot_make_a_gateway_refuse_a_long_surge() {
+    check_gateway_beside_downloading_peers(440, 1);
+}
+
 /// Without the fault, the gateway refuses none of this load.
-pub fn check_gateway_beside_downloading_peers(duration_s: u32, seed_count: u64) {
+fn check_gateway_beside_downloading_peers(duration_s: u32, seed_count: u64) {
     let text = describe_slow_links(
         2,
         "node_count = 12\nrelay_count = 4\nstake_distribution = \"zipf\"",

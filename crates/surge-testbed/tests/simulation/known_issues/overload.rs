@@ -7,10 +7,7 @@ use crate::{
     fee_war,
     run::describe_fault,
     slow_hosts,
-    slow_links::{
-        check_gateway_beside_downloading_peers, describe_relay_behind_gateway, describe_slow_links,
-        iter_runs,
-    },
+    slow_links::{describe_relay_behind_gateway, describe_slow_links, iter_runs},
 };
 
 const SEED_COUNT: u64 = 12;
@@ -59,12 +56,6 @@ fn two_relays_converge_behind_a_saturated_gateway() {
     for (violations, _) in iter_runs(&text, SEED_COUNT, add_relay) {
         assert_no_violation(&violations, &CONVERGENCE_PROMISES);
     }
-}
-
-#[test]
-#[should_panic(expected = "the gateway refused a part of the surge")]
-fn peers_without_stake_cannot_make_a_gateway_refuse_a_long_surge() {
-    check_gateway_beside_downloading_peers(440, SEED_COUNT);
 }
 
 #[test]
