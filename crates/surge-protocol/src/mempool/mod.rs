@@ -5,7 +5,7 @@
 //! 1. `admission` validates it and writes it to disk, within the rules of `ancestry`, `copies`,
 //!    `replacement`, `speculation` and `reservation`. `local` tracks it from then on. Its Plutus
 //!    `scripts` run in a job beforehand.
-//! 2. `release` takes it from the fee queue when `flow` permits, and `claims` checks that no other
+//! 2. `release` takes it from the queue when `flow` permits, and `claims` checks that no other
 //!    node is about to bundle it. The `bundler` seals it, or a node without stake hands it to a pool
 //!    in `forwarding`.
 //! 3. Its bundle reaches the `pool` of every node, from which a producer's `selection` reads.
@@ -112,9 +112,6 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 const PROPAGATION_DELAY: Duration = Duration::from_secs(2);
 /// Time within which a working lane selects a valid transaction, after its parents and its script check.
 const SELECTION_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The most that the selection of one EB counts toward a CPU shortage. It must not grow with the byte budget.
-const MAX_SELECTION_COST: Duration = Duration::from_millis(320);
 
 /// Most transactions in one pass over deadlines, or in one job that reads the disk.
 const MAX_BATCH_COUNT: usize = 2_000;
@@ -390,8 +387,7 @@ impl Mempool {
         if self.next_backlog_time <= effects.now {
             self.next_backlog_time = effects.now + MAINTENANCE_INTERVAL;
             // Bundles also wait for the CPU after their verification, because a slow pool selects smaller EBs.
-            let selection_cost = (limits.estimate_selection_cost(lane.backlog.unselected_bytes))
-                .min(MAX_SELECTION_COST);
+            let selection_cost = limits.estimate_selection_cost(lane.backlog.unselected_bytes);
             let job_wait =
                 load.job_wait + selection_cost.mul_f64(effects.jobs.get_slowdown() - 1.0);
             (effects.jobs).update_shortage(effects.now, job_wait, lane::MAX_OUTAGE);
