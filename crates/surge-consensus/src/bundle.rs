@@ -148,8 +148,8 @@ impl Bundle {
         {
             let is_permitted = |report: &QueueReport| {
                 version.rules().has_queue_reports
-                    && BUNDLE_OVERHEAD_BYTES + frame.len() + minicbor::len(report)
-                        <= MAX_BUNDLE_BYTES
+                    && frame.len().saturating_add(minicbor::len(report))
+                        <= const { MAX_BUNDLE_BYTES - BUNDLE_OVERHEAD_BYTES }
             };
             marks.queue_report = marks.queue_report.filter(is_permitted);
             let payload = Payload::Packed(&frame);

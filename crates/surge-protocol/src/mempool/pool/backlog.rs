@@ -101,7 +101,7 @@ impl BundlePool {
             }
             if age > EXAMINATION_DELAY || !spam_bytes.contains_key(bundle.bundle.origin()) {
                 // Without a quorum, a child stays blocked on its pending parent.
-                let mask = entry.uncommitted & (valid | entry.blocked * Mask::from(is_lane_late));
+                let mask = entry.uncommitted & (valid | (entry.blocked * Mask::from(is_lane_late)));
                 if bundle.bundle.is_urgent() {
                     for (_, transaction) in iter_masked(&bundle.transactions, mask) {
                         let level = FeeLevel::from_transaction(parameters, transaction);
