@@ -27,7 +27,7 @@ no pool has a record then, and [no local rule](bugs/lost-record-and-clock-step.m
 
 | Input | Rests on |
 |---|---|
-| The pool may sign before the first vote of its era | A clock that its peers have not outvoted, and that is within an hour of the era's start. A replaced machine can boot in 1970 |
+| The process started before its era's second round of votes | A clock that its peers have not outvoted, and that is within an hour of the era's start. A replaced machine can boot in 1970 |
 | A current certificate of a committee in which it has no seat | The same. Without it, a new pool with over 25% of stake would stop confirmation in its first epoch |
 | Its own signature on the statement, before the first slot | Its clock during that command. Without it, a late installation would need another restart |
 | The marker of `surge pool create` | The file's creation time and the keys. A plain marker would be restored with a backup of the keys |
@@ -75,6 +75,7 @@ The chain continued with its 3,186 pending transactions at one node, and a repla
 | The marker of `pool create` completed the record of keys from a backup that had replaced the new ones | It named no keys | It holds their hash |
 | `7a509e5` on an empty disk deleted the installed statement from the record, and kept the rest | Its decoder skips unknown fields | A record with a statement has another checksum |
 | An event stream resumed across undone blocks: from a competing statement's era, or after a second restart that returned to the lost history | The event id had the era's number, and only the later statement's height was compared | It has the era's id, and the earlier statement's height counts too |
+| Pools that started at the genesis time never confirmed, nor did a devnet's keys on an edited genesis | A pool had to be caught up within round 0, and its first start deleted the marker | The process's start counts, corrected by later clock steps, up to the end of round 1. The marker lists the chains, and a devnet has one. A longer window without a marker would let a lost disk undo confirmed blocks |
 | The runbook's step for competing statements left the chain without a quorum | The pools that change are always over 25% of stake, and have deleted their records | The runbook adds a restart at the tip |
 
 ## Still open

@@ -1,7 +1,8 @@
 //! The file that holds a node's [`SigningRecord`].
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, Write},
     os::unix::fs::{MetadataExt, lchown},
     path::{Path, PathBuf},
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -99,7 +100,7 @@ impl SigningRecordFile {
     ) -> Result<SigningRecord, NodeError> {
         let mut record = self.read_record()?;
         let chain_start = UNIX_EPOCH + Duration::from_micros(chain_start.0);
-        if remove_unused_marker(keys_file)
+        if claim_unused_marker(keys_file, self.genesis_hash)
             .is_some_and(|time| SystemTime::now() < time.max(chain_start) + UNUSED_MARKER_LIFETIME)
         {
             record.has_unknown_votes = false;
@@ -114,7 +115,7 @@ impl SigningRecordFile {
     }
 }
 
-/// Records that no node has run with the new `keys_file`, so that its first start needs no signing record.
+/// Records that no node has run with the new `keys_file`, so that its first start on each chain needs no signing record.
 ///
 /// The marker holds a hash of its own creation time and of the keys. So a copy of it has no effect,
 /// and neither has the original once older keys replace the new ones.
@@ -130,17 +131,24 @@ pub fn mark_keys_unused(keys_file: &Path) -> Result<(), NodeError> {
     write_marker().map_err(|error| NodeError::in_file(&path, error))
 }
 
-/// Deletes the marker of [`mark_keys_unused`], and returns its creation time if it was the original.
-fn remove_unused_marker(keys_file: &Path) -> Option<SystemTime> {
+/// Appends `genesis_hash` to the marker of [`mark_keys_unused`]. Returns the marker's creation time if it
+/// is the original, and did not list that chain yet.
+fn claim_unused_marker(keys_file: &Path, genesis_hash: Hash32) -> Option<SystemTime> {
     let path = keys_file.with_added_extension(UNUSED_MARKER_EXTENSION);
-    let remove_marker = || {
-        let (content, metadata) = (fs::read_to_string(&path)?, fs::metadata(&path)?);
-        fs::remove_file(&path)?;
-        fs::File::open(path.with_file_name("."))?.sync_all()?;
-        let keys = fs::read(keys_file)?;
-        (metadata.created()).map(|time| (content == format_marker(time, &keys)).then_some(time))
-    };
-    remove_marker().ok().flatten()
+    let (content, chain_line) = (fs::read_to_string(&path).ok()?, format!("\n{genesis_hash}"));
+    if content.contains(&chain_line) {
+        return None;
+    }
+    let mut file = fs::File::options().append(true).open(&path).ok()?;
+    (file.write_all(chain_line.as_bytes()))
+        .and_then(|()| file.sync_all())
+        .ok()?;
+    let time = file
+        .metadata()
+        .and_then(|metadata| metadata.created())
+        .ok()?;
+    let expected = format_marker(time, &fs::read(keys_file).ok()?);
+    content.starts_with(&expected).then_some(time)
 }
 
 fn format_marker(creation_time: SystemTime, keys: &[u8]) -> String {

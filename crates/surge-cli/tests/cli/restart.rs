@@ -261,6 +261,20 @@ fn only_pool_restarts_twice_from_the_genesis_and_never_returns_to_the_first_rest
 }
 
 #[test]
+fn devnet_keys_confirm_on_an_edited_genesis_that_has_already_begun() {
+    let network = Network::create(1);
+    fs::remove_dir_all(network.get_path(0, "data")).unwrap();
+    network.delete_signing_record(0);
+    let mut genesis = network.workspace.read_json("net/genesis.json");
+    genesis["start_time_s"] = (get_unix_time_s() - 60).into();
+    (network.workspace).write_file("net/genesis.json", &genesis.to_string());
+    let _process = network.start_node(0);
+    wait_until("a block is confirmed", || {
+        network.get_status(0)["confirmed"]["height"].as_u64() > Some(0)
+    });
+}
+
+#[test]
 fn start_time_in_milliseconds_is_refused() {
     let arguments = format!("create --start-time-s {}", get_unix_time_s() * 1_000);
     let output = Network::create(1).run_failing_command(0, &arguments);

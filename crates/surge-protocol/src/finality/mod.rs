@@ -17,7 +17,7 @@ mod signing_record;
 mod unknown_votes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{
     Anchor, BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee,
@@ -251,6 +251,13 @@ impl Finality {
     /// Whether the signing record was missing, and may still lack a source of the pool's votes.
     pub(crate) fn has_unknown_votes(&self) -> bool {
         self.unknown_votes.is_some()
+    }
+
+    /// `step` is how far the clock has stepped forward since the start.
+    pub(crate) fn set_clock_step(&mut self, step: Duration) {
+        if let Some(unknown_votes) = &mut self.unknown_votes {
+            unknown_votes.clock_step = step;
+        }
     }
 
     pub(crate) fn record_forged(&mut self, view: &ChainView, header: &Header) {

@@ -19,6 +19,8 @@ const MAX_TIME_BEFORE_ERA: Duration = Duration::from_hours(1);
 pub(super) struct UnknownVotes {
     /// The time at which the process started.
     start_time: Timestamp,
+    /// How far the clock has stepped forward since `start_time`.
+    pub clock_step: Duration,
     /// The unconfirmed blocks that this process forged. Each has a randomized leader proof, so no
     /// earlier process can have forged the same one.
     forged_blocks: Vec<(Height, BlockHash)>,
@@ -28,6 +30,7 @@ impl UnknownVotes {
     pub fn new(start_time: Timestamp) -> Self {
         Self {
             start_time,
+            clock_step: Duration::ZERO,
             forged_blocks: Vec::new(),
         }
     }
@@ -64,10 +67,13 @@ impl UnknownVotes {
                 && get_committee(view, link)
                     .is_some_and(|committee| committee.find_seat(&pool_id).is_none())
         };
-        // No pool votes in the round in which the era begins.
+        // No pool votes in the round in which the era begins, and each vote of the next round has the
+        // era's first checkpoint as its source.
         let era_start = config.get_slot_start(config.get_era_first_slot());
-        let round_start = config.get_round_start(config.get_current_round(&view.confirmed, now));
-        round_start <= era_start && era_start.duration_since(now) <= MAX_TIME_BEFORE_ERA
+        let [first_round, start_round] = [era_start, now.min(self.start_time + self.clock_step)]
+            .map(|time| config.get_current_round(&view.confirmed, time));
+        start_round <= first_round.saturating_add(1)
+            && era_start.duration_since(now) <= MAX_TIME_BEFORE_ERA
             || justified.is_some_and(|link| {
                 is_in_view(view, link.target)
                     && (has_own_block(link) || is_current_without_seat(link))

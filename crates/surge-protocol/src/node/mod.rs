@@ -237,6 +237,7 @@ impl Node {
             self.producer.handle_tick(effects, sources, keys);
         }
         self.finality.update_linked_blocks(&self.chain);
+        (self.finality).set_clock_step(effects.now.duration_since(self.clock.get_monotonic_time()));
         self.finality.handle_tick(
             effects,
             self.chain.view(),

@@ -423,7 +423,7 @@ impl Harness {
         info
     }
 
-    fn connect_peer(&mut self, tip: ChainPoint) {
+    pub fn connect_peer(&mut self, tip: ChainPoint) {
         self.server.remove_peer(&mut self.server_effects, self.peer);
         self.peer.0 += 1;
         let info = self.join_mesh(self.peer, PRODUCER_INDEX);

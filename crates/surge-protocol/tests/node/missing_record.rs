@@ -33,7 +33,8 @@ fn assert_no_vote(harness: &Harness) {
 fn create_large_pool() -> Harness {
     let stakes = [30, 29, 1, 40].map(|percent| percent * 10_000_000);
     let mut harness = Harness::with_stakes(ChainRule::Pipelined, stakes, |_| {});
-    harness.run_rounds(1);
+    // A pool that starts in the first round of votes needs no record.
+    harness.run_rounds(2);
     harness
 }
 
@@ -243,6 +244,25 @@ fn pool_that_starts_long_before_the_genesis_needs_no_record() {
     harness.run_until(start_time);
     harness.run_rounds(3);
     assert!(!harness.voted_links.is_empty());
+}
+
+#[test]
+fn pool_that_starts_before_the_second_round_of_votes_needs_no_record_unless_its_clock_steps() {
+    for (round, step_s, expected) in [(0, 0, true), (1, 0, true), (2, 0, false), (0, 600, false)] {
+        let (mut harness, _) = create_confirmed_chain();
+        let tip = ChainPoint::from(&*harness.network.genesis_block);
+        harness.signing_record = SigningRecord::with_unknown_votes();
+        harness.voted_links.clear();
+        harness.now = harness.network.config.get_round_start(round) + Duration::from_secs(4);
+        harness.restart_node(false, tip);
+        harness.handle_event(Event::PeerDisconnected { peer: harness.peer });
+        harness.handle_event(Event::WallClock(harness.now + Duration::from_secs(step_s)));
+        harness.run_for_ms(70_000);
+        harness.connect_peer(tip);
+        harness.run_rounds(3);
+        assert!(harness.readiness.may_sign());
+        assert_eq!(!harness.voted_links.is_empty(), expected, "round {round}");
+    }
 }
 
 #[test]

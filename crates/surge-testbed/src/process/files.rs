@@ -162,6 +162,8 @@ impl NetworkLayout<'_> {
             let mut config = self.create_config(index);
             replace_file(&files.config_file, toml::to_string(&config)?.as_bytes())?;
             config.keys_file = files.directory.join(KEYS_FILE);
+            // The marker serves a user who edits the genesis.
+            surge_node::mark_keys_unused(&config.keys_file)?;
             surge_node::SigningRecordFile::new(&config, chain)
                 .install_record(&config, &Default::default())?;
             if !wrapper_faults.is_empty() {
