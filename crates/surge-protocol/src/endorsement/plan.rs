@@ -142,8 +142,9 @@ impl Endorsement {
 
     /// Returns the unvalidated EBs that a block at `slot` builds on. Such a block has no
     /// announcement, so it waits for an EB only while the lane reaches quorums. It bypasses an EB
-    /// that is younger than one follow-up interval, because its own EB then replaces that one sooner
-    /// than a follow-up could extend it.
+    /// that is younger than one follow-up interval if that is the oldest, because its own EB then
+    /// replaces it sooner than a follow-up could extend it, or if its manifest is missing, because
+    /// the block's transactions might conflict with it.
     ///
     /// With deferred execution it does not bypass an EB that lacks only CPU time: every node would
     /// validate the same transactions again, in a larger EB that is still more likely to be bypassed.
@@ -162,15 +163,19 @@ impl Endorsement {
         let is_lane_working = expects_quorum && has_recent_certificate
             || self.config.chain_rule == ChainRule::Pipelined
                 && branch.iter().any(|entry| entry.certificate.is_some());
-        let mut awaited = self.collect_unvalidated(now, slot, &branch);
-        let is_worth_waiting = awaited.first().is_some_and(|oldest| {
-            let is_replaceable = self.validation_window.is_none()
-                && slot < oldest.slot + self.config.get_follow_up_slots(parameters);
+        let is_replaceable = |entry: &PendingEb| {
+            self.validation_window.is_none()
+                && slot < entry.slot + self.config.get_follow_up_slots(parameters)
+        };
+        let unvalidated = self.collect_unvalidated(now, slot, &branch);
+        let is_worth_waiting = unvalidated.first().is_some_and(|oldest| {
             let is_validating = matches!(oldest.validation, Validation::Running { .. });
-            is_lane_working && !is_replaceable || expects_quorum && is_validating
+            is_lane_working && !is_replaceable(oldest) || expects_quorum && is_validating
         });
-        awaited.retain(|_| is_worth_waiting);
-        awaited
+        let is_awaited = |entry: &&PendingEb| {
+            is_worth_waiting && (entry.manifest.is_some() || !is_replaceable(entry))
+        };
+        unvalidated.into_iter().take_while(is_awaited).collect()
     }
 
     /// Returns the live EBs that extend `branch` and are too new to be validated.

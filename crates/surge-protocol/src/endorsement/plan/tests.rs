@@ -187,6 +187,28 @@ fn block_that_waits_for_an_eb_carries_transactions_but_no_announcement() {
 }
 
 #[test]
+fn block_bypasses_a_new_descendant_of_an_awaited_eb_until_it_has_the_manifest() {
+    let mut fixture = Fixture::new();
+    let certified = fixture.announce_eb(None);
+    fixture.certify_eb(certified);
+    let awaited = fixture.announce_eb(Some(certified));
+    let newest = fixture.announce_eb(Some(awaited));
+    let (network, entries) = (&fixture.network, &mut fixture.endorsement.graph.entries);
+    let (slot, time) = (
+        entries[&newest].slot - 4,
+        entries[&newest].time - Duration::from_millis(500),
+    );
+    for entry in entries.values_mut().filter(|entry| entry.id != newest) {
+        (entry.slot, entry.time) = (slot, time);
+    }
+    let data = network.create_endorser_block(0, &[network.create_payment(0)]);
+    assert_eq!(fixture.plan_eb_tip(Duration::ZERO), Some(awaited));
+    let entries = &mut fixture.endorsement.graph.entries;
+    entries.get_mut(&newest).unwrap().manifest = Some(data.manifest.clone());
+    assert_eq!(fixture.plan_eb_tip(Duration::ZERO), Some(newest));
+}
+
+#[test]
 fn quorum_is_lost_from_a_failed_vote_until_a_newer_certificate() {
     let mut fixture = Fixture::new();
     let [first, second] = [None, None].map(|eb_tip| fixture.announce_eb(eb_tip));
