@@ -127,3 +127,16 @@ fn a_body_fills_with_the_highest_fees_beside_an_overdue_eb() {
     assert_eq!((ids.first(), ids.len()), (Some(&bid.id()), 80));
     assert!(!ids.iter().any(|id| announced_ids.contains(id)));
 }
+
+#[test]
+fn at_a_low_load_an_eb_takes_a_payment_that_blocks_keep_skipping() {
+    let network = create_network();
+    let (mut node, payment) = (TestNode::new(&network), network.create_payment(0));
+    node.reserves_for_bodies = true;
+    node.receive_transactions(std::slice::from_ref(&payment));
+    node.advance_seconds(9);
+    assert!(!node.should_announce());
+    node.add_body(&[]);
+    assert!(node.should_announce());
+    assert_eq!(node.select_all(), [payment.id()]);
+}

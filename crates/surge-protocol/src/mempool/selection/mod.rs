@@ -82,6 +82,12 @@ impl MempoolSnapshot {
             .min(self.limits.max_eb_transactions)
     }
 
+    /// Returns whether `candidate` has outlasted a block that was forged long after its arrival.
+    fn is_skipped(&self, config: &ChainConfig, candidate: &Candidate) -> bool {
+        candidate.arrival_time + self.limits.certification_delay
+            <= config.get_slot_start(self.tip_slot)
+    }
+
     /// Returns whether the quorum seems lost: the branch has failed, or is overdue.
     fn is_quorum_missing(&self, config: &ChainConfig, slot: Slot, pending: &BranchView) -> bool {
         let is_overdue = pending.endorser_blocks.first().is_some_and(|(_, eb)| {
@@ -97,7 +103,7 @@ impl MempoolSnapshot {
     }
 
     /// Returns whether the valid transactions exceed the size or the work of the next few bodies,
-    /// or one of them the work of a whole body.
+    /// or one of them exceeds the work of a whole body or was skipped.
     fn has_backlog(
         &self,
         config: &ChainConfig,
@@ -118,6 +124,12 @@ impl MempoolSnapshot {
             while let Some(position) = queue.pop_front() {
                 let previous_work = selector.batch.applied_work();
                 if selector.try_select(position) {
+                    let candidate = &candidates[position.candidate_index];
+                    if candidate.ranking_only >> position.transaction_index & 1 == 0
+                        && self.is_skipped(config, candidate)
+                    {
+                        return true;
+                    }
                     backlog_bytes += selector.get_transaction(position).size() as u64;
                     queue.extend(selector.released.drain(..));
                 }

@@ -74,15 +74,14 @@ impl MempoolSnapshot {
             self.create_body_selector(config, context, slot, ledger, candidates, body_count);
         // What depends on a pending EB lands in the block that commits that EB.
         let mut builder = BodyBuilder::new(selector, context, None, max_bytes);
-        // EBs take over what blocks keep skipping.
-        let skip_time = config.get_slot_start(self.tip_slot) - self.limits.certification_delay;
-        let uses_only_bodies = is_quorum_missing || self.is_load_low;
+        let is_left_to_bodies =
+            |candidate: &Candidate| is_quorum_missing || !self.is_skipped(config, candidate);
         builder.add_transactions(max_bytes, |candidate, summary| {
-            summary.has_urgent && (uses_only_bodies || skip_time < candidate.arrival_time)
+            summary.has_urgent && is_left_to_bodies(candidate)
         });
         let always_reserved_count = builder.selected.len() * usize::from(is_quorum_missing);
-        if uses_only_bodies {
-            builder.add_transactions(max_bytes, |_, _| true);
+        if is_quorum_missing || self.is_load_low {
+            builder.add_transactions(max_bytes, |candidate, _| is_left_to_bodies(candidate));
         }
         let mut reserved = builder.selected.split_off(always_reserved_count);
         // A chain that starts in a body is confined to bodies, which it can outgrow. It could also
