@@ -51,6 +51,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [mempool](mempool.md) | Each node releases bundles within a window that producers' selections acknowledge. | The window is superseded by [admission](admission.md) |
 | [saturation](saturation.md) | A node refuses a load that exceeds the byte budget, although no link is congested. | Superseded by [congestion-control](congestion-control.md) |
 | [sealing](sealing.md) | A bundle waits for a denial of its claim only after a recent denial. | Current |
+| [urgent-path](urgent-path.md) | EBs leave the highest fees to bodies, which carry them also while their producer awaits an EB. | Current |
 | [selection](selection.md) | Only transactions that still wait after 3 s are examined, and are indexed by the output that they lack. | Current |
 | [transaction-states](transaction-states.md) | One table and one revalidation function decide the state of every transaction. | Current |
 

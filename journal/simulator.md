@@ -71,6 +71,21 @@ The three changes together took a 12 s surge from 206 to 191 core-seconds, in ru
 votes and body outlines. The rest of the profile is flat, at about 50 µs per bundle and node, mostly cache misses: a host runs 15 ms of
 virtual time and is then evicted by 74 others. A longer window would break the guarantee that no packet arrives within it.
 
+### A third attempt
+
+On 300 nodes of the realistic surge, the threads spent 92% of the wall time inside hosts, so the windows' barriers are not the limit. Inclusive shares during the surge:
+
+| Cost | Share | Change in `d6f42356` |
+|---|---:|---|
+| Script checks, with their preparation | 13% | None. Sharing them needs a key that covers each node's own state |
+| The index of bundled transactions | 10% | The pool's needs no cheap clones, so it is a flat hash map |
+| Pairings for votes | 6% | The votes that honest pools sign count as verified. Certificates are still verified |
+| The batchers' feeds | 6% | None |
+| Computing each transaction's work again | 3% | The transaction stores it |
+
+Side by side on a saturated host, the run took 167 core-seconds instead of 189, with the same `transactions.csv`. The changes were timed only together.
+That is a factor of 1.14, not 2. No other function has 2% by itself: the rest is what each node does per bundle, so halving it needs fewer bundles or a shared model of the pool.
+
 ## Calibration
 
 The gaps between blocks dominate a short run's latency, so two runs with different leaders cannot be
@@ -92,3 +107,25 @@ It has neither QUIC's congestion window nor a saturated CPU, and the run does no
 | Block adoption, p95 | 0.59 s | 0.61 s |
 | Block adoption, maximum | 1.27 s | 0.79 s |
 | EBs certified | 89 of 118 | 93 of 116 |
+
+## Agreement on 600 nodes
+
+On 600 processes of 100 shared virtual machines, 65% of the bodies were empty, against 29% in the simulator. A producer awaited any EB that was half a second old
+and unvalidated, so that share jumps when the median validation passes about 0.4 s. The simulator is too fast there for two reasons.
+Cells are the milliseconds until half, 90% and all of the nodes had finished, for the median EB or block. Each simulation has one seed and 12 s of surge.
+
+| Run | Announcement | EB validated | Block adopted |
+|---|---|---|---|
+| 150 simulated nodes | 0, 52, 71 | 256, 484, 655 | 94, 186, 216 |
+| With 36 ms more per round trip | 0, 84, 113 | 383, 584, 787 | 135, 220, 268 |
+| Instead with 0.4 cores for a tenth of the stake | 0, 47, 71 | 252, 533, 807 | 95, 184, 216 |
+| 300 simulated nodes | 0, 41, 77 | 299, 517, 717 | 110, 203, 237 |
+| 600 simulated nodes, with 50 ms more and that slow tenth | 52, 139, 184 | 529, 803, 1,741 | 184, 288, 385 |
+| 600 processes at `7a509e5` | 68, 149, 235 | 800, 1,153, 3,088 | 198, 271, 463 |
+
+- Floods on those machines behave as if each round trip were 50 ms longer. That figure is fitted; the delay of their network and scheduler was not measured.
+  Validation multiplies it by 3.5, because the manifest and then the missing bundles are each pulled over several hops.
+- Machines that other tenants slow down make the tail, and leave the median alone.
+
+With both, floods agree within 20 ms up to 90% of the nodes, but validation is still a third too fast, for an unknown reason. The defaults are unchanged,
+because they model the stated network, not those machines.

@@ -44,8 +44,7 @@ The predicted wait omits an outage, so that the node refuses nothing for it. The
 **Result of both fixes.** On three processes, with 30% of stake down and 40 transactions of 3 kB a second, 20 urgent children and
 20 payments at the recommended fee all waited at least 50 s before, and at most 7 s after. That is one run each.
 
-## Open: empty bodies at the start of an outage
+## Empty bodies at the start of an outage
 
 Up to seven bodies in a row were empty. The pending EBs have the whole backlog, and a body that takes any of it cuts them.
-Until their vote deadline, a producer cannot tell a lost quorum from a slow one. No fix was built.
-`a_body_is_not_empty_while_an_eb_without_a_quorum_has_the_backlog` is an expected failure.
+[urgent-path.md](../urgent-path.md#without-a-quorum) has the fix. `a_body_is_not_empty_while_an_eb_without_a_quorum_has_the_backlog` was an expected failure.
