@@ -34,3 +34,37 @@ pub trait VersionedMessage {
         WireVersion::OLDEST
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use surge_consensus::{Bundle, BundleMarks, ChainRule, QueueReport, testing::TestNetwork};
+    use surge_ledger::ProtocolVersion;
+
+    use super::*;
+    use crate::{Message, diffusion::DiffusionMessage};
+
+    /// A peer of wire version 5 cannot decode the report, and would ban the sender.
+    #[test]
+    fn bundle_with_a_queue_report_needs_wire_version_6() {
+        let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+        for (queue_report, expected) in [
+            (None, WireVersion::V5),
+            (Some(QueueReport::default()), WireVersion::V6),
+        ] {
+            let marks = BundleMarks {
+                is_urgent: false,
+                queue_report,
+            };
+            let bundle = Bundle::sign_for_version(
+                &network.config,
+                ProtocolVersion::V5,
+                &network.pools[0].keys.node_key,
+                0,
+                marks,
+                vec![network.create_payment(0).bytes().clone()],
+            );
+            let message = Message::from(DiffusionMessage::Bundle(bundle));
+            assert_eq!(message.get_min_version(), expected);
+        }
+    }
+}

@@ -7,7 +7,7 @@ use surge_crypto::Hash32;
 use surge_ledger::WriteSetForm;
 
 use super::{BodyOutline, BundleOffer, SegmentKey, ShortId, SnapshotMessage};
-use crate::{ObjectKey, Priority};
+use crate::{ObjectKey, Priority, WireVersion};
 
 /// A message about bundles, bodies or manifests.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
@@ -77,7 +77,14 @@ pub enum DiffusionMessage {
     SubscribeToStripes(#[n(0)] u16),
 }
 
-impl crate::VersionedMessage for DiffusionMessage {}
+impl crate::VersionedMessage for DiffusionMessage {
+    fn get_min_version(&self) -> WireVersion {
+        match self {
+            Self::Bundle(bundle) if bundle.queue_report().is_some() => WireVersion::V6,
+            _ => WireVersion::V5,
+        }
+    }
+}
 
 impl crate::requests::Reply for DiffusionMessage {
     fn is_catch_up_data(&self) -> bool {
