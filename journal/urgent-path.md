@@ -50,7 +50,7 @@ A certified EB is never put at that risk, so a producer that has not validated o
 
 ## Overload
 
-Twice the capacity for 60 s on 12 nodes, one seed per row. Clients raise refused fees, so thousands of transactions a second are urgent.
+Twice the capacity for 60 s on 12 nodes, one seed per row unless stated. Clients raise refused fees, so thousands of transactions a second are urgent.
 
 | Build | Gap | Liquidation p50 / p99 | Δ |
 |---|---|---|---:|
@@ -60,15 +60,19 @@ Twice the capacity for 60 s on 12 nodes, one seed per row. Clients raise refused
 | Filled bodies and credit | Yes | 2.6 / 8.4 | 0.67 |
 | Also that sixteenth | Yes | 2.6 / 10.8 | 0.55 |
 | The final rules, another seed | Yes | 2.4 / 9.5 | 0.56 |
+| With the [new admission](../docs/congestion.md), that seed and a new one | Yes | 1.6 / 6.0 | 0.58 |
+| The same, the new seed | No | 3.3 / 13.0 | 0.34 |
 
 We expected the link's share to cut the tail. It did not, and stays only because it lowered Δ in both pairs: a body spreads slowly if peers lack its transactions.
-The target of 8 s is missed. The slowest liquidations entered at nodes whose execution lagged by 4-6 s, or met producers that lacked a certified EB.
+The target of 8 s is met only with the gap and the new admission. Under the old one, the slowest liquidations entered at nodes whose execution lagged by 4-6 s, or met producers that lacked a certified EB.
 Both follow from saturated links. Half of all bundles also carried the urgent flag, which is all that an offer tells.
 
 The credit was found by reading. A bundle that bodies had carried stayed charged to its origin for 120 s, which ranks a busy liquidator's gateway with spam.
 
 **Cost.** Full bodies use saturated links. In the first 45 s of a fee war at 2.5 times the capacity, on 10 nodes, 2,159 and 1,871 tx/s landed, against 2,270 and 1,962
 with empty bodies, and Δ was 0.57 s instead of 0.44 s.
+
+With a quarter of a core on 8 nodes, 1,190 and 1,231 tx/s landed, against 1,222 and 1,246.
 
 ## Without a quorum
 
@@ -81,4 +85,5 @@ With the exchange load and 30% of stake down, liquidations still wait 36 s at th
 ## Limits
 
 - Only a body takes an urgent child's ancestors along. If better fees fill the bodies, the ancestors wait for an EB in their own order.
-- EBs take over a transaction that blocks have skipped for 8 s. With 4 s, the slowest liquidations of an overload were those that had just moved to an EB.
+- EBs take over a transaction that blocks have skipped for 8 s. At a low load, where producers fill their bodies with other data, that cut the p99 from 68 s to 13 s.
+  With 4 s, the slowest liquidations of an overload were those that had just moved to an EB.
