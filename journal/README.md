@@ -45,7 +45,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 
 | Entry | Decision | Status |
 |---|---|---|
-| [admission](admission.md) | Admission and release follow a share of the lane's measured capacity. | Current |
+| [admission](admission.md) | Admission and release follow a share of the lane's measured capacity. | Superseded by the controller of [docs/congestion.md](../docs/congestion.md) |
 | [conflict-rules](conflict-rules.md) | The first contest for an output is decided by fee, after a short wait. | Current |
 | [congestion-control](congestion-control.md) | One congestion controller replaces the five modes of the release window. | Superseded by [admission](admission.md) |
 | [mempool](mempool.md) | Each node releases bundles within a window that producers' selections acknowledge. | The window is superseded by [admission](admission.md) |
