@@ -157,6 +157,10 @@ impl CapacityEstimator {
         }
     }
 
+    pub fn recent_rate(&self) -> f64 {
+        self.recent_rate
+    }
+
     pub fn get_rate(&self, limits: &MempoolLimits) -> f64 {
         let slow_rate = self.slow_quorum.map_or(f64::INFINITY, |(rate, _)| rate);
         self.bytes_per_s.min(slow_rate).clamp(

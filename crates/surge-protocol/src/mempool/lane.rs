@@ -70,6 +70,7 @@ pub(super) struct LaneMonitor {
     drain_horizon: Timestamp,
     /// The age of the median bundle of the last certified EB, at its certification.
     certified_age: Duration,
+    certificate_time: Timestamp,
     /// When the network last held more than ranking blocks carry.
     busy_time: Timestamp,
     /// When the node was last not synced.
@@ -96,6 +97,7 @@ impl LaneMonitor {
             uncertified_bytes: 0,
             drain_horizon: now,
             certified_age: Duration::ZERO,
+            certificate_time: Timestamp::default(),
             busy_time: Timestamp::default(),
             unsynced_time: now,
             pause: Duration::ZERO,
@@ -133,7 +135,7 @@ impl LaneMonitor {
         views: &Views,
         selection_horizon: Timestamp,
         is_overloaded: bool,
-        (is_synced, has_queue): (bool, bool),
+        is_synced: bool,
     ) {
         let (now, delay) = (self.now, self.limits.certification_delay);
         let drain =
@@ -148,11 +150,13 @@ impl LaneMonitor {
             self.unsynced_time = now;
         }
         if drain.certified_bytes > 0 {
-            self.pause = Duration::ZERO;
+            (self.pause, self.certificate_time) = (Duration::ZERO, now);
         }
-        // The bundles of a long outage expire.
-        if self.count_network_bytes() > self.limits.min_capacity_bytes_per_s * delay.as_secs()
-            || self.state != LaneState::Working && self.is_paused() && has_queue
+        // Unexamined bundles may be spam, which no producer announces.
+        let is_certifying = now < self.certificate_time + delay;
+        let unverified_bytes = self.backlog.unexamined_bytes * u64::from(!is_certifying);
+        if self.count_network_bytes() - unverified_bytes
+            > self.limits.min_capacity_bytes_per_s * delay.as_secs()
         {
             self.busy_time = now;
         } else if self.busy_time + delay / 4 < now {
@@ -237,6 +241,12 @@ impl LaneMonitor {
         self.pause > self.limits.certification_delay / 2
     }
 
+    /// Returns the part of the node's wait that is no overload. After an outage, clients send copies
+    /// of the backlog to other nodes, which cannot tell them from new transactions.
+    pub fn get_excused_wait(&self) -> Duration {
+        self.load.throttle_delay + (self.outage_duration / 4).min(MAX_WAIT)
+    }
+
     /// Returns whether some node may still have the backlog of an outage.
     pub fn may_have_backlog(&self) -> bool {
         self.now < self.resume_time.max(self.unsynced_time) + MAX_OUTAGE * SPARE_DIVISOR
@@ -264,13 +274,23 @@ impl LaneMonitor {
         );
         let lag_gain = 2.0 - self.get_lag().div_duration_f64(delay);
         let host_gain = 1.0 + spare * (2.0 - self.get_host_wait().div_duration_f64(TARGET_WAIT));
-        // Only new bundles can show that the lag has ended.
-        let is_probing = !self.is_paused() || self.get_network_wait() < delay / SPARE_DIVISOR;
         let gains = [
             lag_gain.min(host_gain.max(MIN_HOST_GAIN)),
             (lag_gain - BACKLOG_GAIN_MARGIN).min(host_gain - spare),
         ];
-        gains.map(|gain| gain.max(spare * f64::from(is_probing)))
+        // Only new bundles can show that the lag has ended.
+        gains.map(|gain| gain.max(spare * f64::from(!self.is_paused())))
+    }
+
+    /// Returns whether the network holds almost no bundles, with or without a quorum.
+    pub fn is_network_empty(&self) -> bool {
+        !self.is_host_congested()
+            && self.get_network_wait() < self.limits.certification_delay / SPARE_DIVISOR
+    }
+
+    /// Returns whether half of the capacity has recently been certified.
+    pub fn is_half_full(&self) -> bool {
+        2.0 * self.estimator.recent_rate() >= self.get_capacity()
     }
 
     /// Returns whether the network takes more than the nodes' shares. The links are idle in an

@@ -73,7 +73,7 @@ impl Stage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum QueueClass {
     New,
-    /// It has an ancestor in the backlog.
+    /// It has an ancestor in the backlog, or another node has asked for it.
     Dependent,
     /// It was queued during an outage.
     Backlog,
@@ -503,7 +503,8 @@ impl LocalTransactions {
     /// Moves the transaction with `key` ahead of the backlog. Returns whether the backlog had it.
     pub fn promote_parent(&mut self, key: ParentKey) -> bool {
         let id = self.index.backlog_by_key.get(&key).copied();
-        id.map(|id| self.set_class(id, QueueClass::New)).is_some()
+        id.map(|id| self.set_class(id, QueueClass::Dependent))
+            .is_some()
     }
 
     fn set_class(&mut self, id: TransactionId, class: QueueClass) {

@@ -524,9 +524,14 @@ impl Mempool {
         (lane.slow_quorum.is_quorum_slow()).then(|| lane.get_window_bytes() as u64)
     }
 
-    /// Returns the lane's capacity relative to that of the links and the byte budget.
-    pub fn get_capacity_fraction(&self) -> f64 {
-        self.flow.lane.get_capacity() / self.flow.limits().release_bytes_per_s as f64
+    /// Returns the lane's capacity relative to that of the links and the byte budget, if voters are
+    /// likely to lack bundles that this node has.
+    pub fn get_capacity_fraction(&self) -> Option<f64> {
+        let lane = &self.flow.lane;
+        let fraction = lane.get_capacity() / lane.limits().release_bytes_per_s as f64;
+        let is_behind =
+            lane.state() != lane::LaneState::Working || lane.is_late() && !lane.is_paused();
+        (is_behind || fraction < 1.0).then_some(fraction)
     }
 
     /// Returns the next bundle that this node has sealed.

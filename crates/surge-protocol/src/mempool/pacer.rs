@@ -135,7 +135,12 @@ impl ReleasePacer {
         compression_ratio: f64,
     ) {
         let offset_s = lane.limits().certification_delay.as_secs_f64();
-        let median_wait_s = self.median_wait_s.get_ratio().unwrap_or(0.0);
+        // Otherwise, one origin could pay for most of the selected bytes.
+        let median_wait_s = (self
+            .median_wait_s
+            .get_ratio()
+            .filter(|_| lane.is_half_full()))
+        .unwrap_or(0.0);
         // At the onset of an overload, the median is older than every node's own wait.
         let max_weight = (queue.age.as_secs_f64() / offset_s).clamp(2.0, 8.0);
         let weight = ((queue.drain_time.as_secs_f64() + offset_s) / (median_wait_s + offset_s))
@@ -147,8 +152,11 @@ impl ReleasePacer {
             false => self.max_bytes_per_s,
         };
         let gains = lane.compute_gains();
-        let [bytes_per_s, backlog_bytes_per_s] =
-            gains.map(|gain| lane.get_capacity() * gain * self.share * weight);
+        // Only an EB can raise a share or show that the quorum has returned, and it needs bundles.
+        let min_bytes_per_s = sizes.count_queued_bytes() as f64 / MAX_BURST_WAIT.as_secs_f64()
+            * f64::from(lane.is_network_empty());
+        let [bytes_per_s, backlog_bytes_per_s] = gains
+            .map(|gain| (lane.get_capacity() * gain * self.share * weight).max(min_bytes_per_s));
         self.bytes_per_s = bytes_per_s.min(link_bytes_per_s);
         (self.link_allowance).refill_bytes(interval, link_bytes_per_s);
         self.allowance.refill_bytes(interval, self.bytes_per_s);

@@ -3,7 +3,8 @@
 use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use surge_consensus::{
-    AppliedBlock, ChainRule, EbData, EbInput, VerifiedBundle, budget,
+    AppliedBlock, Bundle, BundleMarks, ChainRule, EbData, EbInput, QueueReport, VerifiedBundle,
+    budget,
     testing::{BlockContent, TestNetwork, create_proposal},
     validate_endorser_block,
 };
@@ -41,6 +42,10 @@ pub fn create_payments(network: &TestNetwork, fund_indexes: Range<usize>) -> Vec
     fund_indexes
         .map(|index| network.create_payment(index))
         .collect()
+}
+
+pub fn create_large_payment(network: &TestNetwork, fund_index: usize, size: usize) -> Transaction {
+    network.sign_transaction(network.begin_payment(fund_index).pad_to(size))
 }
 
 /// Returns a payment with `fee_percent` of the minimum fee.
@@ -229,6 +234,36 @@ impl TestNode {
         for chunk in transactions.chunks(16) {
             self.add_bundle(self.network.create_bundle(self.get_slot(), chunk));
         }
+    }
+
+    /// Delivers `transactions` in one bundle of the pool at `pool_index`.
+    pub fn receive_bundle(
+        &mut self,
+        pool_index: usize,
+        queue_report: Option<QueueReport>,
+        transactions: &[Transaction],
+    ) {
+        let marks = BundleMarks {
+            is_urgent: false,
+            queue_report,
+        };
+        let bundle = Bundle::sign_for_version(
+            &self.network.config,
+            surge_ledger::ProtocolVersion::LATEST,
+            &self.network.pools[pool_index].keys.node_key,
+            self.get_slot(),
+            marks,
+            Vec::from_iter(
+                transactions
+                    .iter()
+                    .map(|transaction| transaction.bytes().clone()),
+            ),
+        );
+        let transactions = transactions.to_vec();
+        self.add_bundle(Arc::new(VerifiedBundle {
+            bundle,
+            transactions,
+        }));
     }
 
     pub fn submit_transaction(&mut self, transaction: &Transaction) -> Result<(), SubmitError> {

@@ -1,6 +1,7 @@
 //! A lost quorum, and the backlog that it leaves.
 
 use itertools::Itertools;
+use surge_consensus::{ChainRule, testing::TestNetwork};
 
 use crate::{congestion::create_padded_bid, node::*};
 
@@ -52,6 +53,7 @@ fn the_backlog_drains_behind_new_transactions_and_each_is_bundled_once() {
             break;
         }
     }
+    node.advance_seconds(4);
     let sealed_ids = node.get_sealed_ids();
     assert_eq!(sealed_ids.len(), backlog.len() + payments.len() + 1);
     assert!(sealed_ids.iter().all_unique());
@@ -86,4 +88,50 @@ fn an_urgent_child_takes_its_parent_out_of_the_backlog_if_it_pays_for_both() {
         collect_ids([&liquidation, &backlog[479], &urgent])
     );
     assert!(!sealed_ids.contains(&cheap.id()));
+}
+
+#[test]
+fn a_node_with_a_small_share_leaves_a_long_outage_although_its_bundles_have_expired() {
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1; 100]);
+    let mut node = TestNode::new(&network);
+    let payments =
+        Vec::from_iter((0..600).map(|index| create_large_payment(&network, index, 5_000)));
+    for payment in &payments {
+        node.submit_transaction(payment).unwrap();
+        node.advance_step();
+    }
+    node.advance_seconds(120);
+    assert!(
+        node.submit_transaction(&network.create_payment(3_000))
+            .is_err()
+    );
+    // The quorum has returned. A producer announces only what bodies cannot carry.
+    for _ in 0..12 {
+        if node.should_announce() && node.select_endorser_block(u64::MAX).is_some() {
+            node.commit_pool();
+        } else {
+            let ids = node.select_body(39_000);
+            node.add_body(&Vec::from_iter(
+                payments
+                    .iter()
+                    .filter(|payment| ids.contains(&payment.id())),
+            ));
+        }
+        node.advance_seconds(2);
+    }
+    node.submit_transaction(&network.create_payment(3_000))
+        .unwrap();
+}
+
+#[test]
+fn spam_of_alternating_origins_in_an_idle_network_is_no_outage() {
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1; 4]);
+    let mut node = TestNode::new(&network);
+    for step in 0..900 {
+        let parent = network.create_payment(step);
+        let orphan = network.sign_transaction(begin_child(&[&parent]).pad_to(14_000));
+        node.receive_bundle(1 + step / 30 % 3, None, &[orphan]);
+        node.advance_step();
+        assert_eq!(node.get_metric("mempool_outage"), 0, "step {step}");
+    }
 }

@@ -1,9 +1,9 @@
 //! The prices, which follow from committed blocks.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
-use surge_consensus::{Bundle, BundleMarks, QueueReport, VerifiedBundle, testing::TestNetwork};
-use surge_ledger::{Coin, Datum, Output, ProtocolVersion, StakeAction, Value};
+use surge_consensus::{ChainRule, QueueReport, testing::TestNetwork};
+use surge_ledger::{Coin, Datum, Output, StakeAction, Value};
 use surge_protocol::SubmitError;
 
 use crate::{
@@ -29,22 +29,7 @@ fn receive_bids(
     let bids =
         Vec::from_iter(fund_indexes.map(|index| create_padded_bid(&network, index, fee_percent)));
     for transactions in bids.chunks(16) {
-        let bundle = Bundle::sign_for_version(
-            &network.config,
-            ProtocolVersion::LATEST,
-            &network.pools[1].keys.node_key,
-            node.get_slot(),
-            BundleMarks {
-                is_urgent: false,
-                queue_report,
-            },
-            transactions.iter().map(|bid| bid.bytes().clone()).collect(),
-        );
-        let transactions = transactions.to_vec();
-        node.add_bundle(Arc::new(VerifiedBundle {
-            bundle,
-            transactions,
-        }));
+        node.receive_bundle(1, queue_report, transactions);
     }
 }
 
@@ -333,4 +318,27 @@ fn the_recommended_surplus_is_admitted_during_a_backlog_of_scripts() {
         add_blocks,
         |network, index| script.add_to(network.begin_payment(index), network.funds[index].0),
     );
+}
+
+#[test]
+fn one_stated_wait_in_an_idle_network_does_not_throttle_a_gateway() {
+    let longest = QueueReport {
+        wait_s: u8::MAX,
+        floor: 0,
+    };
+    let sealed_counts = [None, Some(longest)].map(|report| {
+        let network = TestNetwork::new(ChainRule::Pipelined, &[1; 100]);
+        let mut node = TestNode::new(&network);
+        node.advance_seconds(1);
+        node.receive_bundle(1, report, &[create_large_payment(&network, 3_000, 14_000)]);
+        node.commit_pool();
+        for index in 0..250 {
+            (node.submit_transaction(&create_large_payment(&network, index, 5_000))).unwrap();
+            if index % 5 == 4 {
+                node.advance_step();
+            }
+        }
+        node.get_sealed_ids().len()
+    });
+    assert_eq!(sealed_counts[0], sealed_counts[1]);
 }

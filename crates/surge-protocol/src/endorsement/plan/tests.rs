@@ -277,5 +277,20 @@ fn eb_is_small_enough_for_a_voter_that_lacks_all_of_it() {
     let plan = endorsement.plan_block(config.get_slot_start(1), &config.initial_parameters, 1);
     let link_bytes_per_s = crate::NodeSettings::default().link_bytes_per_s;
     let transfer_ms = plan.announcement.unwrap().available_bytes * 1_000 / link_bytes_per_s;
-    assert_eq!(transfer_ms, config.initial_timing.vote_deadline_ms / 9);
+    assert_eq!(transfer_ms, config.initial_timing.vote_deadline_ms / 3);
+}
+
+#[test]
+fn eb_is_smaller_while_voters_are_behind() {
+    let available_bytes = [None, Some(1.0), Some(0.5)].map(|capacity_fraction| {
+        let mut endorsement = Fixture::new().endorsement;
+        endorsement.capacity_fraction = capacity_fraction;
+        let config = &endorsement.config;
+        let plan = endorsement.plan_block(config.get_slot_start(1), &config.initial_parameters, 1);
+        plan.announcement.unwrap().available_bytes
+    });
+    assert_eq!(
+        available_bytes,
+        [1, 3, 6].map(|divisor| available_bytes[0] / divisor)
+    );
 }

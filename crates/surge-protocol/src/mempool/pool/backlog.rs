@@ -44,8 +44,9 @@ impl ResourceQueue {
 /// The valid transactions that no EB has selected.
 #[derive(Debug, Default)]
 pub(in crate::mempool) struct Backlog {
-    /// Bundle bytes that wait for an EB.
+    /// Bundle bytes that wait for an EB, and those of them that are not examined yet.
     pub unselected_bytes: u64,
+    pub unexamined_bytes: u64,
     /// Bytes that only ranking blocks can carry.
     pub bodies: ResourceQueue,
     /// Work of the checked scripts that EBs had no room for.
@@ -96,6 +97,7 @@ impl BundlePool {
                         bytes -= take_bytes(remaining_bytes, bytes);
                     }
                     bytes = take_bytes(&mut max_unexamined_bytes, bytes);
+                    backlog.unexamined_bytes += bytes;
                 }
                 backlog.unselected_bytes += bytes;
             }
