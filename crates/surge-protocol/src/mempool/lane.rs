@@ -312,8 +312,12 @@ impl LaneMonitor {
 
     /// Returns whether they wait for a link, a worker or the byte budget.
     pub fn is_saturated(&self) -> bool {
-        self.is_host_congested()
-            || self.get_network_wait() > self.limits.certification_delay * 3 / 4
+        self.is_host_congested() || self.has_long_backlog()
+    }
+
+    /// Returns whether the network holds most of what it certifies within the certification delay.
+    pub fn has_long_backlog(&self) -> bool {
+        self.get_network_wait() > self.limits.certification_delay * 3 / 4
     }
 
     /// Returns the time after which a bundle that has not arrived is lost rather than delayed.

@@ -531,7 +531,8 @@ impl Mempool {
         let fraction = lane.get_capacity() / lane.limits().release_bytes_per_s as f64;
         let is_behind =
             lane.state() != lane::LaneState::Working || lane.is_late() && !lane.is_paused();
-        (is_behind || fraction < 1.0).then_some(fraction)
+        // Voters fetch a small backlog in time, so a limit would only prolong it.
+        (is_behind && lane.has_long_backlog() || fraction < 1.0).then_some(fraction)
     }
 
     /// Returns the next bundle that this node has sealed.

@@ -15,7 +15,7 @@ use super::{
 /// The longest predicted wait. The rest of the minute that users accept is for the highest fees to
 /// overtake, and for a gap between blocks.
 pub(super) const MAX_BURST_WAIT: Duration = Duration::from_secs(40);
-/// The wait that begins an overload if all fees are urgent. Most of the lane then overtakes.
+/// The wait that begins an overload if all fees are urgent. Half of the lane then overtakes.
 pub(super) const MAX_URGENT_BURST_WAIT: Duration = Duration::from_secs(16);
 /// The time in which an overload reduces a wait to its target. A shorter one makes the floor overshoot.
 const SETTLING_TIME: Duration = Duration::from_secs(60);

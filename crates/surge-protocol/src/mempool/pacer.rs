@@ -17,20 +17,17 @@ use super::{
     capacity::MovingRatio,
     lane::{LaneMonitor, SPARE_DIVISOR},
     local::Sizes,
-    overload::{MAX_BURST_WAIT, MAX_URGENT_BURST_WAIT},
+    overload::MAX_BURST_WAIT,
 };
 
-/// The bounds on the part of the lane that the highest fees take ahead of older transactions.
-pub(super) const MIN_PRIORITY_FRACTION: f64 = 1.0 / 6.0;
-const MAX_PRIORITY_FRACTION: f64 = 2.0 / 3.0;
+/// The part of the lane that the highest fees take ahead of older transactions.
+pub(super) const PRIORITY_FRACTION: f64 = 0.5;
 
 /// The node's new transactions that wait for release.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct QueueState {
     /// The time in which the node's share drains them.
     pub drain_time: Duration,
-    /// That, plus the wait in the network.
-    pub predicted_wait: Duration,
     /// The time since the admission of the oldest.
     pub age: Duration,
 }
@@ -142,7 +139,7 @@ impl ReleasePacer {
             .filter(|_| lane.is_half_full()))
         .unwrap_or(0.0);
         // At the onset of an overload, the median is older than every node's own wait.
-        let max_weight = (queue.age.as_secs_f64() / offset_s).clamp(2.0, 8.0);
+        let max_weight = (queue.age.as_secs_f64() / offset_s).clamp(1.0, 8.0);
         let weight = ((queue.drain_time.as_secs_f64() + offset_s) / (median_wait_s + offset_s))
             .clamp(0.5, max_weight);
         self.max_bytes_per_s =
@@ -161,17 +158,10 @@ impl ReleasePacer {
         (self.link_allowance).refill_bytes(interval, link_bytes_per_s);
         self.allowance.refill_bytes(interval, self.bytes_per_s);
         (self.backlog_allowance).refill_bytes(interval, backlog_bytes_per_s);
-        // Overtaking falls as the oldest transaction, or a new one, nears the wait of the longest burst.
-        let wait = queue.predicted_wait.max(queue.age);
-        let slack = MAX_BURST_WAIT
-            .saturating_sub(wait)
-            .div_duration_f64(MAX_URGENT_BURST_WAIT);
-        let priority_fraction = MIN_PRIORITY_FRACTION
-            + (MAX_PRIORITY_FRACTION - MIN_PRIORITY_FRACTION) * slack.min(1.0);
         let priority_bytes_per_s = self.share
             * match lane.is_paused() {
                 true => lane.limits().body_bytes_per_s as f64,
-                false => lane.get_capacity() * priority_fraction * gains[0].clamp(0.5, 1.0),
+                false => lane.get_capacity() * PRIORITY_FRACTION,
             };
         (self.priority_allowance).refill_bytes(interval, priority_bytes_per_s);
         self.spare_bytes = match lane.has_spare_capacity() && median_wait_s < 1.0 {

@@ -1,6 +1,6 @@
 //! The prices of the lane, of script work and of ranking blocks, from the newest committed blocks.
 //!
-//! Nodes with the same tip compute the same prices, and only fees that were paid move them. The size
+//! Nodes with the same tip and capacity compute the same prices, and only fees that were paid move them. The size
 //! of blocks cannot show an overload, because slow links lower the capacity and the backlog of an
 //! outage fills it. So each origin states its wait and its floor in its bundles.
 
@@ -13,7 +13,7 @@ use super::{
     batches::{Change, Views},
     fees::{FeeHistogram, FeeLevel},
     lane::LaneMonitor,
-    pacer::MIN_PRIORITY_FRACTION,
+    pacer::PRIORITY_FRACTION,
     pool::{BundlePool, get_selection_mask, iter_masked},
 };
 
@@ -164,7 +164,8 @@ impl PriceEstimator {
         // To raise a price in an idle network, an origin must pay it for half of the capacity.
         let majority_bytes =
             lane_bytes.max((lane.get_capacity() * period.as_secs_f64()) as u64) / 2;
-        let priority_bytes = (lane_bytes as f64 * MIN_PRIORITY_FRACTION) as u64;
+        // A third of what may overtake, because fees rise while these blocks age.
+        let priority_bytes = (lane_bytes as f64 * PRIORITY_FRACTION / 3.0) as u64;
         // The median of the fees that overtook is steadier than their lowest.
         let priority_level = paid.lane_bytes.find_level(priority_bytes / 2);
         let has_queue = paid.queued_bytes.sum_amounts() > majority_bytes;

@@ -127,7 +127,7 @@ fn rising_fees_do_not_bypass_release() {
             if index % 10 == 0 {
                 node.advance_step();
             }
-            let fee_percent = 100 + flood_index * (80 + index / 2);
+            let fee_percent = 100 + flood_index * (100 + 20 * index);
             let bid = create_padded_bid(&network, 200 * flood_index + index, fee_percent as u64);
             let _ = node.submit_transaction(&bid);
         }
@@ -157,6 +157,15 @@ fn an_urgent_fee_is_refused_only_behind_those_that_pay_as_much() {
 }
 
 #[test]
+fn a_full_queue_of_minimum_fees_leaves_urgent_fees_a_third_of_the_lane() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let mut submit = |transaction| node.submit_transaction(&transaction).is_ok();
+    assert!(!(0..3_000).all(|index| submit(create_large_payment(&network, index, 16_000))));
+    assert!((3_000..3_900).all(|index| submit(create_padded_bid(&network, index, 1_000))));
+}
+
+#[test]
 fn the_oldest_transactions_keep_a_part_of_the_release_while_higher_fees_wait() {
     let network = create_slow_network();
     let mut node = create_congested_node(&network);
@@ -174,7 +183,7 @@ fn the_oldest_transactions_keep_a_part_of_the_release_while_higher_fees_wait() {
             .count()
     });
     assert!(
-        (3..cheap.len()).contains(&bid_count) && (bid_count..cheap.len()).contains(&cheap_count),
+        cheap_count == bid_count && (3..cheap.len()).contains(&bid_count),
         "{cheap_count} cheap, {bid_count} bids"
     );
 }
@@ -353,7 +362,7 @@ fn a_burst_of_rising_fees_does_not_bypass_release() {
     let mut node = create_congested_node(&network);
     count_admitted(&mut node, 0..400);
     for index in 0..400 {
-        let bid = create_padded_bid(&network, 400 + index, 180 + index as u64 / 4);
+        let bid = create_padded_bid(&network, 400 + index, 200 + 20 * index as u64);
         let _ = node.submit_transaction(&bid);
     }
     node.advance_seconds(4);
