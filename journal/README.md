@@ -45,10 +45,11 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 
 | Entry | Decision | Status |
 |---|---|---|
-| [admission](admission.md) | Admission and release follow a share of the lane's measured capacity. | Superseded by the controller of [docs/congestion.md](../docs/congestion.md) |
+| [admission](admission.md) | Admission and release follow a share of the lane's measured capacity. | Superseded by [recovery-and-price](recovery-and-price.md) |
 | [conflict-rules](conflict-rules.md) | The first contest for an output is decided by fee, after a short wait. | Current |
 | [congestion-control](congestion-control.md) | One congestion controller replaces the five modes of the release window. | Superseded by [admission](admission.md) |
 | [mempool](mempool.md) | Each node releases bundles within a window that producers' selections acknowledge. | The window is superseded by [admission](admission.md) |
+| [recovery-and-price](recovery-and-price.md) | Release follows the lag of certificates, an outage is an explicit state, and prices follow from committed blocks. | Current |
 | [saturation](saturation.md) | A node refuses a load that exceeds the byte budget, although no link is congested. | Superseded by [congestion-control](congestion-control.md) |
 | [sealing](sealing.md) | A bundle waits for a denial of its claim only after a recent denial. | Current |
 | [urgent-path](urgent-path.md) | EBs leave the highest fees to bodies, which carry them also while their producer awaits an EB. | Current |

@@ -1,0 +1,84 @@
+# Recovery, urgent admission and one price
+
+## Problem
+
+At `7a509e5`, a minute without a quorum was followed by minutes of refusals. The controller learned its capacity from the outage,
+bundled waiting transactions again, and took its price from peers' unpaid reports. It refused liquidations behind cheap payments.
+[docs/congestion.md](../docs/congestion.md) describes the result.
+
+All figures are **simulated**, one run each unless seeds are listed. Most runs are *scaled*: 199 tx/s of 4,000 B and 10 liquidations/s on 10 to 16 nodes,
+which is the surge's byte rate. Other components changed between runs, so only the rows marked "alone" isolate one change.
+
+| Baseline at `7a509e5` | Refused | Liquidations refused |
+|---|---:|---:|
+| 27% of stake crashes for 60 s, full rate | 114,980 | 273 |
+| The same, scaled | 2,844 | |
+| For 180 s, scaled | 35,629 | About 395 |
+| 39 s of the capacity within 10 s, with 13% paused | 4,271 | |
+
+## How a node releases
+
+| Design | Refused after 60 s without a quorum | Why it lost |
+|---|---:|---|
+| A window on the node's own unselected bytes | 7,013 | Producers select near origins first, so waits ranged from 5 to 50 s between nodes. Links held 4-5 MB |
+| A window up to a common selection horizon | 3,073 | All nodes released together after each EB. Waits ranged from 4 to 38 s |
+| **A rate from the lag of certificates, weighted by the stated median wait** | 0 | |
+
+`f0930507` holds the last state of the window as a patch. **Wrong guess:** we expected acknowledgements to share the lane fairly, as they do in TCP.
+Here the acknowledgement is a producer's choice, which favours its neighbours.
+
+## Single changes
+
+| Change | Without | With |
+|---|---|---|
+| A producer limits its uncertified branch after an outage | The network's bundles drain in about 80 s | About 25 s |
+| That limit is off while the quorum is short of CPU time | The capacity spirals down to 20 tx/s | About 51 tx/s; `7a509e5` landed 53.5 |
+| That limit needs a long backlog, alone | It also slowed the drain of a backlog that every voter had. Under late data, the median wait was 26 s instead of 16 s | The limit is off for such a backlog |
+| The host's own congestion lowers the gain to 0.7, not 0.25 | Nodes that see more offers starve their clients | |
+| Overtaking fees are counted per transaction, not per bundle | Admitted p99 87 s | 54 s |
+| A node's floor is capped at the highest sixth of the paid fees | 42 of 902 highest fees refused | 0 |
+| A parent that another node asks for drains ahead of the backlog, but behind new transactions | Payments wait 42 s at p50, if such parents count as new | 9-19 s |
+
+## The highest fees in a fee war
+
+The p99 of the highest 5% of the fees, in seconds, on seeds 0 to 3 of the test in `fee_war.rs`. Each row adds to the previous one.
+
+| Rule | p99 |
+|---|---|
+| Overtaking falls from two thirds to a sixth with the wait, and with the gain. The weight may be 2 at once | 43, 23, 44, 42 |
+| The weight starts at 1, alone | 25, 31, 29, 35 |
+| Overtaking never falls below a third, alone | 25, 22, 25, 38 |
+| **Overtaking is always half**, and urgent fees pass a full queue | 20, 23, 22, 30 |
+
+At the onset of an overload, the median wait is older than every node's own, so all nodes took a weight of 2 and the lag reached 17 s.
+A variable part for overtaking was meant to protect the oldest transactions. The constant half serves them as well (admitted p99 40-48 s, against 44-53 s).
+These four seeds were used for tuning, and a run varies by 10 s after any small change.
+
+## Review
+
+A second model read the controller and reproduced five faults, which are fixed. Each of these except the fourth had a failing test or a measurement first.
+
+1. A long outage ended only with a certificate, which a gateway's small probes never caused.
+2. Unexamined spam looked like an outage.
+3. One stated wait in an idle network throttled a gateway.
+4. A faulty producer could make a node send a queue report to a peer of wire version 5.
+5. Behind a full queue of minimum fees, a tenfold fee was refused once 250 kB paid as much.
+
+## Results and open faults
+
+With the minimum gap, on a seed that was not used for the design. Liquidations were never refused, and their p99 stayed within about 10 s, or 16 s with slow links.
+
+| Case | Result |
+|---|---|
+| 60 s without a quorum, clients never resend | Nothing refused. New payments have a p50 of 4-7 s from 40 s after the return, but a p99 of 25-61 s |
+| The same, clients resend to another node after 60 s | **2-4% refused**, and new payments have a p50 of 10-30 s for two minutes |
+| 180 s without a quorum | **About 15% are still refused** two minutes after the return |
+| Twice the capacity | Admitted p99 of **75 s** in the worst 20 s |
+| A burst of 39 s of the capacity | **9-12% refused** |
+| 30% of stake on slow links | About 160 tx/s land, but **up to 4% of the load was admitted and still pending at the end**, probably at those pools. Block rate × Δ is 0.25-0.6 (three seeds) |
+| A fifth of stake with all faulty behaviours, 25 nodes, full rate, no gap | Nothing refused, before or after this change. The worst 20 s have a p99 of 40-45 s in both |
+
+- A copy of a backlogged transaction is new at another node, and so is a child whose parent waits elsewhere. Untried: flood short ids of the backlog.
+- None of this has run on 600 processes.
+- For 640 s after an outage, a peer without stake can flood 1,000 missing-parent keys per second, an estimated 5% of each link.
+- Prices count a bundle's mean transaction size, so unselected padding inflates the paid bytes.
