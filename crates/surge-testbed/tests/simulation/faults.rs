@@ -49,6 +49,14 @@ fn ebs_certify_while_10_or_24_percent_withhold_votes() {
 }
 
 #[test]
+fn turnout_omits_an_honest_pool_that_misses_the_vote_deadline() {
+    let slow_pool = describe_fault("slow_link", 9..10, 0..45) + "link_mbit_s = 0.1";
+    let run = Run::new(&(describe_surge(10, 60) + &slow_pool));
+    let turnout = run.report.chain.honest_turnout_fraction.unwrap();
+    assert!((0.85..0.95).contains(&turnout), "{turnout}");
+}
+
+#[test]
 fn turnout_counts_honest_stake_beyond_the_quorum() {
     // A clock that is 950 ms ahead passes the node's own check, but makes most announcements late.
     // Producers compensate for that.

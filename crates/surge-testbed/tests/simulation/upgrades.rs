@@ -1,10 +1,11 @@
 //! Chains that start at an earlier protocol version, and endorse the newest.
 
-use surge_ledger::ProtocolVersion;
+use surge_ledger::{ProtocolVersion, Slot};
 
 use crate::run::{Run, describe_surge};
 
 const ACTIVATION_S: u32 = 165;
+const MIN_COMMIT_AGE_SLOTS: Slot = 2;
 
 fn run_upgrade(version: ProtocolVersion, network: &str) -> Run {
     let chain = "upgrade_epoch = 2\nepoch_length_slots = 90";
@@ -14,8 +15,13 @@ fn run_upgrade(version: ProtocolVersion, network: &str) -> Run {
         (ACTIVATION_S..260, ProtocolVersion::LATEST),
     ] {
         assert!(run.count_confirmations(0, period_s.clone()) > 0);
-        let mut blocks = run.iter_blocks(period_s);
-        assert!(blocks.all(|block| block.protocol_version == expected));
+        for block in run.iter_blocks(period_s) {
+            assert_eq!(block.protocol_version, expected);
+            let is_deferred = expected >= ProtocolVersion(2);
+            assert_eq!(block.header.parent_state_hash.is_none(), is_deferred);
+            let mut ebs = block.endorser_blocks.iter();
+            assert!(ebs.all(|eb| eb.slot + MIN_COMMIT_AGE_SLOTS <= block.header.slot));
+        }
     }
     assert!(run.iter_ebs(ACTIVATION_S..260).count() > 0);
     run.assert_all_landed();
