@@ -6,7 +6,7 @@ At `7a509e5`, a minute without a quorum was followed by minutes of refusals. The
 bundled waiting transactions again, and took its price from peers' unpaid reports. It refused liquidations behind cheap payments.
 [docs/congestion.md](../docs/congestion.md) describes the result.
 
-All figures are **simulated**, one run each unless seeds are listed. Most runs are *scaled*: 199 tx/s of 4,000 B and 10 liquidations/s on 10 to 16 nodes,
+Figures are **simulated** unless stated, one run each unless seeds are listed. Most runs are *scaled*: 199 tx/s of 4,000 B and 10 liquidations/s on 10 to 16 nodes,
 which is the surge's byte rate. Other components changed between runs, so only the rows marked "alone" isolate one change.
 
 | Baseline at `7a509e5` | Refused | Liquidations refused |
@@ -63,6 +63,24 @@ A second model read the controller and reproduced five faults, which are fixed. 
 3. One stated wait in an idle network throttled a gateway.
 4. A faulty producer could make a node send a queue report to a peer of wire version 5.
 5. Behind a full queue of minimum fees, a tenfold fee was refused once 250 kB paid as much.
+
+## Real processes
+
+`7a509e5` against `5177d9da`, which precedes the review's fixes and the rules for a fee war. 15 processes on an idle host of 32 cores took 2,000 tx/s without the gap,
+and 27% of stake crashed for 60 s. Clients resend. These are two runs of each; a third pair had host contention and is omitted.
+
+| | Before | After |
+|---|---:|---:|
+| Refused, of about 440,000 | 124,605 and 113,337 | 46,284 and 35,270 |
+| Liquidations within 60 s, in the worst 40 s | 67% and 65% | 100% |
+| Liquidation p99, s | Miss | 12.9 and 11.0 |
+| Payments sent late in the outage that landed within 60 s | 21-29% | **2%** |
+| p99 of the landed payments that were sent around the return, s | 88-110 | **163-181** |
+| Refused in the last 30 s of the load | 0-4.5% | **12-20%** |
+
+So the backlog waits longer by design, and refusals are fewer but last longer. The scaled simulations understate them.
+Without faults, the p99 on 12 processes was 11.6-18.1 s before and 10.5-13.0 s after, in three runs each, which shows no difference.
+In a simulation of spam from pools that were honest first, refusals fell from 31,844 to 0, but over 5% of the rows still missed.
 
 ## Results and open faults
 
