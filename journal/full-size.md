@@ -81,3 +81,7 @@ Then a region with 40% of the stake was down for 60 s, and 44% of the liquidatio
 ## What a run costs
 
 The first run took 38 minutes, and the second 10. A node stored about 2.3 GB in 30 minutes. Eight nodes per machine were tried on only three machines.
+
+## The gap and the new admission on 600 processes
+
+**The question.** With the gap, the urgent path and the new admission, which stage of the lane keeps p99 above 5 s at full size? Does the stake bound hold under `hidden_bodies`, whose delay grows with the mesh? And does a Byzantine fifth, or a minute without a quorum, still cause refusals? Fifty simulated nodes cannot answer this: their floods have two hops, and each attacker adds spam. The scenario is `scenarios/full-size/disturbances.toml`.
