@@ -235,7 +235,7 @@ impl ChainConfig {
     }
 
     /// Returns the digest that a key signs for `content`, bound to `domain` and to this chain.
-    pub(crate) fn compute_signing_digest(&self, domain: &str, content: &[u8]) -> Hash32 {
+    pub fn compute_signing_digest(&self, domain: &str, content: &[u8]) -> Hash32 {
         Hash32::digest_parts(domain, &[self.genesis_hash.as_ref(), content])
     }
 

@@ -15,7 +15,7 @@ use surge_protocol::diffusion::{
 };
 use surge_protocol::endorsement::EndorsementMessage;
 use surge_protocol::finality::FinalityMessage;
-use surge_protocol::mempool::{EncodedTransaction, MempoolMessage};
+use surge_protocol::mempool::{BacklogList, EncodedTransaction, MempoolMessage};
 use surge_protocol::peers::{Advertisement, Endpoint, PeerMessage};
 use surge_protocol::sync::SyncMessage;
 use surge_protocol::votes::VoteMessage;
@@ -196,6 +196,12 @@ fn peer_and_mempool_messages_match_the_schema() {
             MempoolMessage::Waits,
             MempoolMessage::Cpu(Default::default()),
             MempoolMessage::MissingParents(vec![u32::MAX]),
+            MempoolMessage::OfferBacklogLists(vec![u32::MAX]),
+            MempoolMessage::RequestBacklogLists(vec![u32::MAX]),
+            MempoolMessage::BacklogLists(vec![{
+                let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+                BacklogList::sign(&network.config, &network.wallet_key, 1, vec![u32::MAX])
+            }]),
         ],
         Message::from,
     );

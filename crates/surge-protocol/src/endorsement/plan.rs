@@ -294,8 +294,7 @@ impl Endorsement {
         let free_bytes = match (self.config.chain_rule, self.capacity_fraction) {
             (ChainRule::Pipelined, Some(fraction)) if self.validation_window.is_none() => {
                 let max_bytes = (self.limits.max_announced_bytes as f64 * fraction) as u64;
-                // Small EBs keep certificates coming while it does.
-                ((max_bytes / 4 * 5).saturating_sub(uncertified_bytes)).min(max_bytes / 3)
+                (max_bytes / 2 * 3).saturating_sub(uncertified_bytes)
             }
             _ => u64::MAX,
         };

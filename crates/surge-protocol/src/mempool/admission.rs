@@ -8,11 +8,11 @@ use surge_ledger::{TransactionError, VerifiedTransaction, Work};
 
 use super::{
     Mempool,
+    backlog_lists::compute_backlog_key,
     fees::{self, FeeLevel, PackageFees},
     get_memory_limit,
     lifecycle::RECHECK_INTERVAL,
-    local::{Entry, Rank, Stage},
-    missing_parents::compute_parent_key,
+    local::{Entry, QueueClass, Rank, Stage},
     pending::{Conflict, TrackedTransactions, Verdict},
     postponement::Submission,
     replacement::Resolution,
@@ -115,9 +115,9 @@ impl Mempool {
         error: SubmitError,
     ) {
         if let SubmitError::Invalid(TransactionError::MissingInput(input)) = &error
-            && self.flow.lane.may_have_backlog()
+            && let key = compute_backlog_key(&input.transaction_id)
+            && self.may_be_in_backlog(key)
         {
-            let key = compute_parent_key(&input.transaction_id);
             self.missing_parents.insert_key(effects.now, None, key);
         }
         let is_unspent = |input| self.views.branch.ledger.get_output(input).is_some();
@@ -356,7 +356,10 @@ impl Mempool {
         }
         // A cheap parent delays a child, but does not get it refused.
         let level = rank.speculative_root.map_or(level, |_| rank.level);
+        let is_copy = self.backlog_lists.is_listed(compute_backlog_key(&id));
         let wait = self.flow.check_admission(Rank { level, ..rank }, sizes);
+        // A pool has admitted it, so it is no further load.
+        let wait = wait.or(is_copy.then_some(Duration::ZERO));
         let verdict =
             (wait.ok_or(OVERLOADED)).and_then(|wait| self.check_ttl(now, &transaction, wait));
         // One that a bundle already carries is pending anyway, and needs no release.
@@ -387,8 +390,9 @@ impl Mempool {
         }
         self.counters.replaced += replaced_count as u64;
         self.counters.admitted += 1;
-        self.flow
-            .record_admission(Rank { level, ..rank }, transaction.size() as u64);
+        if !is_copy {
+            (self.flow).record_admission(Rank { level, ..rank }, transaction.size() as u64);
+        }
         if ancestors.is_empty() && !has_rival && !self.has_suspended_parent(&transaction) {
             self.track_transaction(effects, transaction.clone(), rank, Stage::Queued);
         } else {
@@ -402,6 +406,9 @@ impl Mempool {
                 self.local.set_bundle_time(&id, now);
             }
             self.revalidate_transactions(effects, ids);
+        }
+        if is_copy {
+            self.local.set_class(id, QueueClass::Copy);
         }
         if is_bundled {
             self.local.mark_bundled(effects, &[transaction]);

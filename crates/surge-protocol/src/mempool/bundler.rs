@@ -66,7 +66,7 @@ impl Staging {
 
 #[derive(Debug)]
 pub(super) struct Bundler {
-    node_key: ed25519::SecretKey,
+    pub node_key: ed25519::SecretKey,
     /// Whether peers accept bundles that `node_key` signs.
     pub has_stake: bool,
     pub is_near_origin_limit: bool,

@@ -7,9 +7,6 @@ use surge_consensus::Timestamp;
 use super::batches::{AppliedBatch, BatchId, Views};
 use crate::limits::MempoolLimits;
 
-/// The mean lag, relative to the certification delay, above which a round measures the capacity.
-const LATE_ROUND_LAG: f64 = 1.25;
-
 /// The ratio of two byte counts over their recent history.
 #[derive(Debug, Default)]
 pub(super) struct MovingRatio {
@@ -113,33 +110,22 @@ impl DrainMeter {
 pub(super) struct LaneSample {
     pub interval: Duration,
     pub certified_bytes: u64,
-    /// The age of the bundles that the quorum certifies next.
-    pub lag: Duration,
+    /// The part of the base rate that the lag permits.
+    pub gain: f64,
     /// Whether the quorum is lost, or has just returned.
     pub is_outage: bool,
     /// Whether bundles wait, and the quorum is short of CPU time.
     pub is_quorum_slow: bool,
 }
 
-/// One measurement of the rate of certification.
-#[derive(Debug, Default)]
-struct Round {
-    duration: Duration,
-    certified_bytes: u64,
-    /// The integral of the lag over `duration`, in seconds squared.
-    lag_integral: f64,
-}
-
-/// The bundle bytes that the network can certify per second.
+/// The bundle bytes that the network can certify per second: the base rate times the recent gain.
 ///
-/// The estimate falls only to a rate that two consecutive rounds did not exceed although certificates
-/// were late. Release alone cannot cause that, because holding bundles back shortens their delay.
+/// The base rate is the node's limit, unless the quorum reports a CPU shortage. It does not follow the
+/// certified rate, which release has throttled if certificates were late for any other reason.
 #[derive(Debug)]
 pub(super) struct CapacityEstimator {
-    bytes_per_s: f64,
-    round: Round,
-    /// The rate of the previous round, or infinity unless that was late.
-    previous_late_rate: f64,
+    /// The moving average of the gain outside outages, up to 1.
+    recent_gain: f64,
     /// The moving average of the certified rate, with or without a backlog.
     recent_rate: f64,
     /// The estimate while the quorum is slow, and the time since it last was.
@@ -149,9 +135,7 @@ pub(super) struct CapacityEstimator {
 impl CapacityEstimator {
     pub fn new() -> Self {
         Self {
-            bytes_per_s: f64::INFINITY,
-            round: Round::default(),
-            previous_late_rate: f64::INFINITY,
+            recent_gain: 1.0,
             recent_rate: 0.0,
             slow_quorum: None,
         }
@@ -161,51 +145,33 @@ impl CapacityEstimator {
         self.recent_rate
     }
 
-    pub fn get_rate(&self, limits: &MempoolLimits) -> f64 {
+    pub fn get_base_rate(&self, limits: &MempoolLimits) -> f64 {
         let slow_rate = self.slow_quorum.map_or(f64::INFINITY, |(rate, _)| rate);
-        self.bytes_per_s.min(slow_rate).clamp(
+        slow_rate.clamp(
             limits.min_capacity_bytes_per_s as f64,
             limits.release_bytes_per_s as f64,
         )
     }
 
+    pub fn get_rate(&self, limits: &MempoolLimits) -> f64 {
+        match self.slow_quorum {
+            Some(_) => self.get_base_rate(limits),
+            None => (self.get_base_rate(limits) * self.recent_gain)
+                .max(limits.min_capacity_bytes_per_s as f64),
+        }
+    }
+
     pub fn add_sample(&mut self, limits: &MempoolLimits, sample: LaneSample) {
-        self.update_round(limits, sample);
+        let weight =
+            (sample.interval).div_duration_f64(limits.certification_delay + sample.interval);
+        self.recent_gain = match sample.is_outage {
+            true => 1.0,
+            false => (self.recent_gain + weight * (sample.gain - self.recent_gain)).min(1.0),
+        };
         self.update_slow_rate(limits, sample);
     }
 
-    fn update_round(&mut self, limits: &MempoolLimits, sample: LaneSample) {
-        if sample.is_outage {
-            (self.round, self.previous_late_rate) = (Round::default(), f64::INFINITY);
-            return;
-        }
-        let (rate, delay) = (self.get_rate(limits), limits.certification_delay);
-        let round = &mut self.round;
-        round.duration += sample.interval;
-        round.certified_bytes += sample.certified_bytes;
-        round.lag_integral += sample.lag.as_secs_f64() * sample.interval.as_secs_f64();
-        let relative_lag =
-            round.lag_integral / (round.duration.as_secs_f64() * delay.as_secs_f64());
-        // A late round ends with a certificate, so that a pause and the burst after it cancel out.
-        let is_complete = relative_lag <= 1.0
-            || sample.certified_bytes > 0
-                && round.certified_bytes as f64 >= rate * delay.as_secs_f64() / 2.0;
-        if round.duration < delay || !is_complete {
-            return;
-        }
-        let round = mem::take(round);
-        let round_rate = round.certified_bytes as f64 / round.duration.as_secs_f64();
-        let previous_rate = mem::replace(&mut self.previous_late_rate, f64::INFINITY);
-        self.bytes_per_s = if relative_lag > LATE_ROUND_LAG {
-            self.previous_late_rate = round_rate;
-            round_rate.max(previous_rate.min(self.bytes_per_s))
-        } else {
-            // Like the gain, it grows with the slack of the lag.
-            round_rate.max(self.bytes_per_s * (2.0 - relative_lag).max(1.0))
-        };
-    }
-
-    /// A slow quorum would need minutes for two rounds, so it has an estimate of its own. That is
+    /// A slow quorum would need a lag of minutes to throttle release, so its rate is measured. That is
     /// discarded with the reports, which may have hidden an outage.
     fn update_slow_rate(&mut self, limits: &MempoolLimits, sample: LaneSample) {
         let (delay, max_rate) = (

@@ -24,8 +24,8 @@ pub(super) const SPARE_DIVISOR: u32 = 8;
 /// The lowest gain that this node's own link and workers can cause. Offers are only claims, and
 /// nodes see different amounts of them.
 const MIN_HOST_GAIN: f64 = 0.7;
-/// The backlog of an outage fills the capacity at a lag that is shorter by this part of the certification delay.
-const BACKLOG_GAIN_MARGIN: f64 = 0.4;
+/// The backlog of an outage fills the capacity only at a lag of two thirds of the certification delay.
+const BACKLOG_GAIN_MARGIN: f64 = 0.2;
 
 /// What other components have measured of this node's load.
 #[derive(Clone, Copy, Debug, Default)]
@@ -200,7 +200,10 @@ impl LaneMonitor {
         let sample = LaneSample {
             interval,
             certified_bytes: drain.certified_bytes,
-            lag: self.get_lag(),
+            gain: match self.is_paused() && self.get_lag() < self.pause + delay {
+                true => 1.0,
+                false => self.compute_lag_gain(),
+            },
             is_outage: self.state != LaneState::Working,
             is_quorum_slow: is_quorum_slow && self.count_network_bytes() > 0,
         };
@@ -241,12 +244,6 @@ impl LaneMonitor {
         self.pause > self.limits.certification_delay / 2
     }
 
-    /// Returns the part of the node's wait that is no overload. After an outage, clients send copies
-    /// of the backlog to other nodes, which cannot tell them from new transactions.
-    pub fn get_excused_wait(&self) -> Duration {
-        self.load.throttle_delay + (self.outage_duration / 4).min(MAX_WAIT)
-    }
-
     /// Returns whether some node may still have the backlog of an outage.
     pub fn may_have_backlog(&self) -> bool {
         self.now < self.resume_time.max(self.unsynced_time) + MAX_OUTAGE * SPARE_DIVISOR
@@ -263,16 +260,29 @@ impl LaneMonitor {
         self.get_host_wait() > TARGET_WAIT
     }
 
-    /// Returns the parts of the capacity that new transactions, and the backlog of an outage, may fill.
-    ///
-    /// The first is 1 at a lag of the certification delay, and 0 at twice that. The backlog yields
-    /// sooner, so that it leaves little queue on the links.
+    /// Returns the rate that [`Self::compute_gains`] multiplies.
+    pub fn get_base_rate(&self) -> f64 {
+        self.estimator.get_base_rate(&self.limits)
+    }
+
+    /// Returns 1 at a lag of the certification delay, and 1/2 at three times that. A long lag may be
+    /// latency and no queue, so it never stops release, but the network holds at most two windows.
+    fn compute_lag_gain(&self) -> f64 {
+        2.0 / (1.0 + (self.get_lag()).div_duration_f64(self.limits.certification_delay))
+    }
+
+    /// Returns the parts of the base rate that new transactions, and the backlog of an outage, may fill.
+    /// The backlog yields sooner, so that it leaves little queue on the links.
     pub fn compute_gains(&self) -> [f64; 2] {
         let (delay, spare) = (
             self.limits.certification_delay,
             1.0 / f64::from(SPARE_DIVISOR),
         );
-        let lag_gain = 2.0 - self.get_lag().div_duration_f64(delay);
+        // Without a quorum, and until the bundles that waited for it are certified, release stops.
+        let lag_gain = match self.state {
+            LaneState::Working => self.compute_lag_gain(),
+            _ => 2.0 - self.get_lag().div_duration_f64(delay),
+        };
         let host_gain = 1.0 + spare * (2.0 - self.get_host_wait().div_duration_f64(TARGET_WAIT));
         let gains = [
             lag_gain.min(host_gain.max(MIN_HOST_GAIN)),

@@ -15,9 +15,9 @@ use surge_ledger::{
 };
 
 use super::{
+    backlog_lists::{BacklogKey, compute_backlog_key},
     batches::BatchId,
     fees::{FeeHistogram, FeeLevel, PackageFees},
-    missing_parents::{ParentKey, compute_parent_key},
     pending::{
         ListedTransactions, ReaderIndex, Tracked, TrackedChange, TrackedTransactions, Visibility,
     },
@@ -70,13 +70,15 @@ impl Stage {
 }
 
 /// The parts of the queue, in the order in which they are served.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum QueueClass {
     New,
     /// It has an ancestor in the backlog, or another node has asked for it.
     Dependent,
     /// It was queued during an outage.
     Backlog,
+    /// Another pool has listed it, and probably releases it first.
+    Copy,
 }
 
 /// The orders in which the queue is served.
@@ -194,7 +196,7 @@ pub(super) struct Sizes {
     pub ranking_only_bytes: FeeHistogram,
     pub script_work: FeeHistogram,
     /// The active ones that wait for release, by [`QueueClass`].
-    queued_bytes: [u64; 3],
+    queued_bytes: [u64; 4],
     /// The other active ones.
     pub in_flight_bytes: FeeHistogram,
 }
@@ -252,8 +254,8 @@ struct StageIndex {
     expired_spenders: BTreeSet<(OutputReference, Coin, TransactionId)>,
     queue_by_fee: BTreeMap<(Reverse<FeeLevel>, u64), TransactionId>,
     /// By [`QueueClass`].
-    queues_by_age: [BTreeMap<u64, TransactionId>; 3],
-    backlog_by_key: BTreeMap<ParentKey, TransactionId>,
+    queues_by_age: [BTreeMap<u64, TransactionId>; 4],
+    backlog_by_key: BTreeMap<BacklogKey, TransactionId>,
     deadlines: BTreeMap<(Timestamp, u64), TransactionId>,
     sizes: Sizes,
 }
@@ -272,8 +274,8 @@ impl StageIndex {
                     .insert((Reverse(rank.level), entry.sequence), id);
             }
             self.queues_by_age[entry.class as usize].insert(entry.sequence, id);
-            if entry.class == QueueClass::Backlog {
-                self.backlog_by_key.insert(compute_parent_key(&id), id);
+            if entry.class >= QueueClass::Backlog {
+                self.backlog_by_key.insert(compute_backlog_key(&id), id);
             }
         }
         if entry.stage.is_active() {
@@ -294,8 +296,8 @@ impl StageIndex {
         self.queue_by_fee
             .remove(&(Reverse(entry.rank.level), entry.sequence));
         self.queues_by_age[entry.class as usize].remove(&entry.sequence);
-        if entry.class == QueueClass::Backlog {
-            (self.backlog_by_key).remove(&compute_parent_key(&entry.transaction.id()));
+        if entry.class >= QueueClass::Backlog {
+            (self.backlog_by_key).remove(&compute_backlog_key(&entry.transaction.id()));
         }
         if entry.stage.is_active() {
             self.readers.remove_transaction(&entry.transaction);
@@ -491,6 +493,11 @@ impl LocalTransactions {
         })
     }
 
+    /// Iterates over the queued transactions of `class`, oldest first.
+    pub fn iter_queue(&self, class: QueueClass) -> impl Iterator<Item = &Entry> {
+        (self.index.queues_by_age[class as usize].values()).filter_map(|id| self.get_entry(id))
+    }
+
     /// Moves every queued transaction to the backlog.
     pub fn extend_backlog(&mut self) {
         for class in [QueueClass::New, QueueClass::Dependent] {
@@ -501,17 +508,18 @@ impl LocalTransactions {
     }
 
     /// Moves the transaction with `key` ahead of the backlog. Returns whether the backlog had it.
-    pub fn promote_parent(&mut self, key: ParentKey) -> bool {
+    pub fn promote_parent(&mut self, key: BacklogKey) -> bool {
         let id = self.index.backlog_by_key.get(&key).copied();
         id.map(|id| self.set_class(id, QueueClass::Dependent))
             .is_some()
     }
 
-    fn set_class(&mut self, id: TransactionId, class: QueueClass) {
-        let entry = &mut self.entries[&id];
-        self.index.remove_entry(entry);
-        entry.class = class;
-        self.index.insert_entry(entry);
+    pub fn set_class(&mut self, id: TransactionId, class: QueueClass) {
+        if let Some(entry) = self.entries.get_mut(&id) {
+            self.index.remove_entry(entry);
+            entry.class = class;
+            self.index.insert_entry(entry);
+        }
     }
 
     /// Returns a transaction whose deadline has passed.

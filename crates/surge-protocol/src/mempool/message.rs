@@ -4,7 +4,7 @@ use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::BlockHash;
 use surge_ledger::TransactionId;
 
-use super::{ClaimKey, CpuReport, EncodedTransaction, ParentKey};
+use super::{BacklogKey, BacklogList, BacklogListId, ClaimKey, CpuReport, EncodedTransaction};
 use crate::WireVersion;
 
 /// A message between the mempools of two peers.
@@ -38,13 +38,24 @@ pub enum MempoolMessage {
     Cpu(#[n(0)] CpuReport),
     /// Clients of some node have submitted children of these transactions, which that node lacks.
     #[n(7)]
-    MissingParents(#[n(0)] Vec<ParentKey>),
+    MissingParents(#[n(0)] Vec<BacklogKey>),
+    #[n(16)]
+    OfferBacklogLists(#[n(0)] Vec<BacklogListId>),
+    #[n(17)]
+    RequestBacklogLists(#[n(0)] Vec<BacklogListId>),
+    /// The one reply to a request.
+    #[n(18)]
+    BacklogLists(#[n(0)] Vec<BacklogList>),
 }
 
 impl crate::VersionedMessage for MempoolMessage {
     fn get_min_version(&self) -> WireVersion {
         match self {
-            Self::Cpu(_) | Self::MissingParents(_) => WireVersion::V6,
+            Self::Cpu(_)
+            | Self::MissingParents(_)
+            | Self::OfferBacklogLists(_)
+            | Self::RequestBacklogLists(_)
+            | Self::BacklogLists(_) => WireVersion::V6,
             _ => WireVersion::V5,
         }
     }

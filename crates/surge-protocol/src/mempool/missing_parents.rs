@@ -1,8 +1,8 @@
 //! Finds the node whose backlog holds the parent of a refused transaction.
 //!
 //! Clients fail over during an outage and return afterwards, so a child often reaches another node than
-//! its parent. That parent may wait minutes for spare capacity. The node that lacks it floods a prefix
-//! of its id, its holder releases it ahead of the backlog, and the client's retry succeeds.
+//! its parent. That parent may wait minutes for spare capacity. The node that lacks it floods its
+//! key, if a pool has listed that. Its holder releases it ahead of the backlog, and the client's retry succeeds.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -11,22 +11,14 @@ use std::{
 
 use foldhash::HashSet;
 use surge_consensus::Timestamp;
-use surge_ledger::TransactionId;
 
-use super::MempoolMessage;
+use super::{BacklogKey, MempoolMessage};
 use crate::{Effects, PeerId, Priority, token_bucket::TokenBucket};
-
-/// The first four bytes of a transaction id. A collision only releases another transaction early.
-pub type ParentKey = u32;
 
 /// The most new keys per second that are taken from one source, and that are sent to each peer.
 const KEYS_PER_S: u64 = 1_000;
 /// Time for which a key is not sent again.
 const KEY_RETENTION: Duration = Duration::from_secs(10);
-
-pub(super) fn compute_parent_key(id: &TransactionId) -> ParentKey {
-    (id.as_ref().iter().take(4)).fold(0, |key, byte| key << 8 | ParentKey::from(*byte))
-}
 
 fn create_budget() -> TokenBucket {
     TokenBucket::new(KEYS_PER_S, KEYS_PER_S)
@@ -35,10 +27,10 @@ fn create_budget() -> TokenBucket {
 #[derive(Debug)]
 pub(super) struct MissingParents {
     /// By source: its unsent keys, oldest first. `None` stands for this node's clients.
-    queues: BTreeMap<Option<PeerId>, (TokenBucket, VecDeque<ParentKey>)>,
+    queues: BTreeMap<Option<PeerId>, (TokenBucket, VecDeque<BacklogKey>)>,
     send_budget: TokenBucket,
-    known_keys: HashSet<ParentKey>,
-    expiries: VecDeque<(Timestamp, ParentKey)>,
+    known_keys: HashSet<BacklogKey>,
+    expiries: VecDeque<(Timestamp, BacklogKey)>,
 }
 
 impl MissingParents {
@@ -60,7 +52,7 @@ impl MissingParents {
     }
 
     /// Queues `key` for all peers but `source`, unless it is known or `source` exceeds its rate.
-    pub fn insert_key(&mut self, now: Timestamp, source: Option<PeerId>, key: ParentKey) {
+    pub fn insert_key(&mut self, now: Timestamp, source: Option<PeerId>, key: BacklogKey) {
         if let Some((budget, queue)) = self.queues.get_mut(&source)
             && !self.known_keys.contains(&key)
             && (queue.len() as u64) < KEYS_PER_S

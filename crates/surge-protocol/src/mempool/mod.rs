@@ -20,6 +20,7 @@ mod ancestry;
 mod announced;
 mod answers;
 mod arrival_order;
+mod backlog_lists;
 mod batches;
 mod bundler;
 mod capacity;
@@ -70,6 +71,7 @@ use surge_ledger::{Epoch, Slot, VerifiedTransaction};
 
 use self::{
     answers::{Answer, AnswerQueue},
+    backlog_lists::BacklogLists,
     batches::{BatchId, Views, iter_block_batches},
     bundler::Bundler,
     claims::ClaimTree,
@@ -84,13 +86,13 @@ use self::{
     traffic::TrafficMeter,
 };
 pub use self::{
+    backlog_lists::{BacklogKey, BacklogList, BacklogListId},
     claims::ClaimKey,
     fee_floor::FeeFloor,
     fees::STEPS_PER_BYTE,
     forwarding::EncodedTransaction,
     lane::HostLoad,
     message::MempoolMessage,
-    missing_parents::ParentKey,
     pending::{
         Conflict, FeedEvent, FeedTransaction, PendingChange, PendingDetail, PendingFeed,
         PendingOutputIndex, PendingQuery, PendingStage, PendingView, Retraction,
@@ -198,6 +200,7 @@ pub struct Mempool {
 
     // Their way into bundles, and the bundles of all nodes.
     claims: ClaimTree,
+    backlog_lists: BacklogLists,
     missing_parents: MissingParents,
     forwarder: Forwarder,
     bundler: Bundler,
@@ -239,6 +242,7 @@ impl Mempool {
             fee_floor: FeeFloor::default(),
             traffic: TrafficMeter::default(),
             claims: ClaimTree::default(),
+            backlog_lists: BacklogLists::new(config.clone()),
             missing_parents: MissingParents::new(),
             forwarder: Forwarder::default(),
             bundler: Bundler::new(node_key),
@@ -260,6 +264,7 @@ impl Mempool {
 
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
         self.claims.add_peer(effects, peer, info.round_trip_time);
+        self.backlog_lists.add_peer(effects, peer);
         self.missing_parents.add_peer(peer);
         self.forwarder.add_peer(peer, info.identity);
         self.flow.lane.slow_quorum.add_peer(effects, peer, info);
@@ -272,6 +277,7 @@ impl Mempool {
 
     pub fn remove_peer(&mut self, effects: &mut Effects, peer: PeerId) {
         self.claims.remove_peer(effects, peer);
+        self.backlog_lists.remove_peer(peer);
         self.missing_parents.remove_peer(peer);
         self.forwarder.remove_peer(peer);
         self.flow.lane.slow_quorum.remove_peer(peer);
@@ -291,12 +297,19 @@ impl Mempool {
             }
             MempoolMessage::Claim(keys) => self.claims.handle_claims(effects, peer, keys),
             MempoolMessage::MissingParents(keys) => {
-                let may_have_backlog = self.flow.lane.may_have_backlog();
                 for key in keys {
-                    if !self.local.promote_parent(key) && may_have_backlog {
+                    if !self.local.promote_parent(key) && self.may_be_in_backlog(key) {
                         (self.missing_parents).insert_key(effects.now, Some(peer), key);
                     }
                 }
+            }
+            MempoolMessage::OfferBacklogLists(ids) => self.backlog_lists.handle_offer(peer, ids),
+            MempoolMessage::RequestBacklogLists(ids) => {
+                self.backlog_lists.handle_request(effects, peer, &ids)
+            }
+            MempoolMessage::BacklogLists(lists) => {
+                let stake = &self.views.get_context().stake;
+                self.backlog_lists.handle_lists(effects, peer, stake, lists)
             }
             MempoolMessage::Waits => {}
             MempoolMessage::Cpu(report) => self.flow.lane.slow_quorum.handle_report(peer, report),
@@ -370,6 +383,8 @@ impl Mempool {
             self.revive_expiries(effects);
             self.reload_expiries(effects);
             self.release_transactions(effects);
+            self.publish_backlog(effects.now);
+            self.backlog_lists.exchange_lists(effects);
         }
         self.missing_parents.flush_keys(effects);
         self.resume_announced_ancestors(effects);
@@ -532,7 +547,7 @@ impl Mempool {
         let is_behind =
             lane.state() != lane::LaneState::Working || lane.is_late() && !lane.is_paused();
         // Voters fetch a small backlog in time, so a limit would only prolong it.
-        (is_behind && lane.has_long_backlog() || fraction < 1.0).then_some(fraction)
+        (is_behind && lane.has_long_backlog()).then_some(fraction)
     }
 
     /// Returns the next bundle that this node has sealed.

@@ -60,6 +60,7 @@ pub(super) struct ReleasePacer {
     /// The seconds that the median origin of those bundles has queued.
     median_wait_s: MovingRatio,
     share: f64,
+    weight: f64,
     bytes_per_s: f64,
     max_bytes_per_s: f64,
     /// For all transactions at `max_bytes_per_s`, for new ones, and for the backlog of an outage.
@@ -76,6 +77,12 @@ pub(super) struct ReleasePacer {
 impl ReleasePacer {
     pub fn share(&self) -> f64 {
         self.share
+    }
+
+    /// Returns the factor by which the node's queue drains faster than its share, because others wait
+    /// less. Their stated waits are one lag old, so a small weight may be only the growth of all queues.
+    pub fn get_speedup(&self) -> f64 {
+        (0.8 * self.weight).max(1.0)
     }
 
     pub fn bytes_per_s(&self) -> f64 {
@@ -142,6 +149,7 @@ impl ReleasePacer {
         let max_weight = (queue.age.as_secs_f64() / offset_s).clamp(1.0, 8.0);
         let weight = ((queue.drain_time.as_secs_f64() + offset_s) / (median_wait_s + offset_s))
             .clamp(0.5, max_weight);
+        self.weight = weight;
         self.max_bytes_per_s =
             lane.limits().release_bytes_per_s as f64 * compression_ratio.max(1.0);
         let link_bytes_per_s = match lane.load.is_release_throttled {
@@ -153,7 +161,7 @@ impl ReleasePacer {
         let min_bytes_per_s = sizes.count_queued_bytes() as f64 / MAX_BURST_WAIT.as_secs_f64()
             * f64::from(lane.is_network_empty());
         let [bytes_per_s, backlog_bytes_per_s] = gains
-            .map(|gain| (lane.get_capacity() * gain * self.share * weight).max(min_bytes_per_s));
+            .map(|gain| (lane.get_base_rate() * gain * self.share * weight).max(min_bytes_per_s));
         self.bytes_per_s = bytes_per_s.min(link_bytes_per_s);
         (self.link_allowance).refill_bytes(interval, link_bytes_per_s);
         self.allowance.refill_bytes(interval, self.bytes_per_s);

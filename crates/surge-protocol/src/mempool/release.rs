@@ -7,6 +7,7 @@ use surge_ledger::{TransactionId, VerifiedTransaction};
 
 use super::{
     MAINTENANCE_INTERVAL, Mempool, PROPAGATION_DELAY,
+    backlog_lists::{BacklogKey, compute_backlog_key},
     bundler::{BundleClass, StagedTransaction},
     fees::FeeLevel,
     get_next_multiple,
@@ -16,6 +17,9 @@ use super::{
     readers::ReaderSearch,
 };
 use crate::Effects;
+
+/// The wait after which a transaction outside the backlog is listed.
+const LISTING_AGE: Duration = Duration::from_secs(30);
 
 impl Mempool {
     /// Releases the highest fees, and then what the pacer permits.
@@ -80,6 +84,25 @@ impl Mempool {
             .seal_bundles(effects, &self.config, version, &mut self.local);
     }
 
+    /// Lists the backlog, and the transactions that have waited so long that their clients may send copies.
+    pub(super) fn publish_backlog(&mut self, now: Timestamp) {
+        let max_slot = (self.config.get_slot(now))
+            .saturating_sub(self.config.count_slots(LISTING_AGE.as_millis() as u64));
+        let old_entries = [QueueClass::Dependent, QueueClass::New].map(|class| {
+            (self.local.iter_queue(class)).take_while(move |entry| entry.admitted_slot < max_slot)
+        });
+        let entries =
+            (self.local.iter_queue(QueueClass::Backlog)).chain(old_entries.into_iter().flatten());
+        let keys = entries.map(|entry| compute_backlog_key(&entry.transaction.id()));
+        let stake = &self.views.get_context().stake;
+        (self.backlog_lists).publish_keys(now, &self.bundler.node_key, stake, keys);
+    }
+
+    /// Returns whether the transaction with `key` may wait behind the new ones of another node.
+    pub(super) fn may_be_in_backlog(&self, key: BacklogKey) -> bool {
+        self.flow.lane.may_have_backlog() && self.backlog_lists.is_listed(key)
+    }
+
     /// Returns the time since the admission of `entry`.
     pub(super) fn get_age(&self, now: Timestamp, entry: &Entry) -> Duration {
         now.duration_since(self.config.get_slot_start(entry.admitted_slot))
@@ -102,15 +125,19 @@ impl Mempool {
         if highest.is_some() || !pacer.has_allowance() {
             return highest;
         }
-        let [new, dependent, backlog] =
-            [QueueClass::New, QueueClass::Dependent, QueueClass::Backlog]
-                .map(|class| get_head(QueueOrder::Age(class)));
+        let [new, dependent, backlog, copy] = [
+            QueueClass::New,
+            QueueClass::Dependent,
+            QueueClass::Backlog,
+            QueueClass::Copy,
+        ]
+        .map(|class| get_head(QueueOrder::Age(class)));
         // After a short outage, the backlog can still land within the minute, so the oldest go first.
         if backlog.is_some_and(|(_, head)| self.get_age(now, head) < MAX_BURST_WAIT) {
             return dependent.or(backlog);
         }
         let has_room = pacer.is_backlog_starved() || new.is_none() && pacer.has_backlog_allowance();
-        dependent.or(backlog).filter(|_| has_room).or(new)
+        dependent.or(backlog).or(copy).filter(|_| has_room).or(new)
     }
 
     /// Withdraws a staged transaction that another node claimed first.

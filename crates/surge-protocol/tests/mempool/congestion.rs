@@ -372,3 +372,33 @@ fn a_burst_of_rising_fees_does_not_bypass_release() {
         node.get_sealed_ids().len()
     );
 }
+
+#[test]
+fn release_recovers_although_certificates_stay_slow() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    let (mut fund_index, mut certified_counts) = (0, Vec::new());
+    for eb_index in 0..30 {
+        for _ in 0..7 {
+            count_admitted(&mut node, fund_index..fund_index + 7);
+            fund_index += 7;
+            node.advance_seconds(1);
+        }
+        // At first, the quorum certifies a fifth of the capacity.
+        let max_bytes = SLOW_BYTES_PER_S * if eb_index < 15 { 7 } else { 70 } / 5;
+        let data = node.select_endorser_block(max_bytes).unwrap();
+        node.announce_endorser_block(&data);
+        certified_counts.push(
+            node.branch.endorser_blocks[0]
+                .1
+                .diff
+                .transaction_ids()
+                .len(),
+        );
+        node.commit_branch();
+    }
+    assert!(
+        certified_counts[19..24].iter().sum::<usize>() >= 5 * 49,
+        "{certified_counts:?}"
+    );
+}

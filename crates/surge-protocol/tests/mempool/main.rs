@@ -2,6 +2,7 @@
 
 mod admission;
 mod ancestry;
+mod backlog_lists;
 mod congestion;
 mod contests;
 mod copies;

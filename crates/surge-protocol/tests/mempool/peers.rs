@@ -11,7 +11,7 @@ use crate::{congestion::count_admitted, node::*};
 const RELAY: usize = 3;
 
 /// Creates three pools in a line, and a relay without stake that connects to the outer two.
-fn create_nodes(network: &TestNetwork) -> Vec<TestNode> {
+pub fn create_nodes(network: &TestNetwork) -> Vec<TestNode> {
     let keys = network
         .pools
         .iter()
@@ -32,13 +32,13 @@ fn create_nodes(network: &TestNetwork) -> Vec<TestNode> {
     nodes
 }
 
-fn deliver_message(node: &mut TestNode, sender: usize, message: MempoolMessage) {
+pub fn deliver_message(node: &mut TestNode, sender: usize, message: MempoolMessage) {
     node.mempool
         .handle_message(&mut node.effects, PeerId(sender as u64), message);
     node.process_outputs();
 }
 
-fn run_nodes(nodes: &mut [TestNode], seconds: u32) {
+pub fn run_nodes(nodes: &mut [TestNode], seconds: u32) {
     for _ in 0..seconds * 10 {
         for index in 0..nodes.len() {
             nodes[index].advance_step();
@@ -339,41 +339,4 @@ fn a_lost_quorum_admits_again_once_peers_stop_reporting_a_slow_cpu() {
         admitted_count, 8,
         "payments were refused after the reports had ended"
     );
-}
-
-#[test]
-fn a_child_at_another_node_moves_its_parent_ahead_of_the_backlog() {
-    let network = create_slow_network();
-    let mut nodes = create_nodes(&network);
-    let backlog = crate::outage::fill_backlog(&mut nodes[0]);
-    nodes[0].advance_seconds(10);
-    crate::outage::end_outage(&mut nodes[0]);
-    let parent = backlog.last().unwrap();
-    let result = nodes[2].submit_transaction(&network.create_child(parent));
-    assert!(result.is_err(), "the parent has left its node already");
-    run_nodes(&mut nodes, 6);
-    let sealed_ids = nodes[0].get_sealed_ids();
-    assert!(sealed_ids.contains(&parent.id()));
-    assert!(!sealed_ids.contains(&backlog[backlog.len() - 2].id()));
-}
-
-#[test]
-fn one_peer_neither_floods_missing_parents_nor_displaces_those_of_another() {
-    let mut node = create_nodes(&create_network()).remove(1);
-    for index in 0..20 {
-        let keys = Vec::from_iter(5_000 * index..5_000 * (index + 1));
-        deliver_message(&mut node, 0, MempoolMessage::MissingParents(keys));
-        if index == 19 {
-            deliver_message(&mut node, 2, MempoolMessage::MissingParents(vec![u32::MAX]));
-        }
-        node.advance_step();
-    }
-    let collect_keys = |receiver| {
-        Vec::from_iter(node.sent.iter().flat_map(|sent| match sent {
-            (peer, MempoolMessage::MissingParents(keys)) if *peer == receiver => keys.clone(),
-            _ => Vec::new(),
-        }))
-    };
-    assert!((2_000..=3_000).contains(&collect_keys(PeerId(2)).len()));
-    assert_eq!(collect_keys(PeerId(0)), [u32::MAX]);
 }
