@@ -23,6 +23,6 @@ Earlier entries and the documents list limits without saying which are faults. T
 | A zero withdrawal in an EB lands although its account has changed | A certified EB must have one verdict on every state that has its inputs. It moves nothing |
 | A key's owner can craft a signature that only this ledger accepts | Batch and single verification must agree. It needs the secret key |
 | Some scripts need more steps than on Cardano | Cardano's model underprices large operands, and work limits rest on the price |
-| No Plutus V1, governance or slashing | Not implemented. The first two are refused by name |
+| No governance or slashing | Not implemented. The first is refused by name |
 | Every stored summary holds all stake accounts | A limit of scale, at tens of thousands of accounts, each with a deposit. No answer is wrong |
 | An update of `minicbor` or `pallas` can change verdicts, and the project's own cryptography has no outside audit | A risk, not a known fault. The lock file, pinned encodings and differential tests guard it |

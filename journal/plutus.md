@@ -48,6 +48,26 @@ All clients first shared one queue, which one client's failing scripts could fil
 (4f9352b). Together they still get one job at a time, because new addresses have no usage and would
 otherwise starve the origins. Identifying a client by its collateral's key was rejected: keys are free.
 
+## Plutus V1
+
+It runs from protocol version 5. The rules are those of `Conway/TxInfo.hs` and `getLanguageView` in Cardano's ledger. Conway permits
+reference inputs and reference scripts beside a V1 script, while Aiken still refuses them, as Babbage did. All 18 V1 vectors expect a
+failure, so they say nothing about a valid context. That evidence comes from Aiken: V1 has no `serialiseData`, so a script walks
+and hashes its arguments, and 300 random transactions have equal units.
+
+The hard part was the upgrade. For the fourth release, one V1 witness makes its whole bundle invalid, and the sender is banned.
+Verification must accept the witness under every version, because it does not know the chain's. Under version 4, one faulty origin could
+then have made old nodes ban new relays, and disagree with them on an EB that selects the bundle's other transactions.
+
+| Option | Result |
+|---|---|
+| Reject the bundle after verification, by the version of the tip | A node that catches up fetches bundles ahead of its tip |
+| Permit the witness only in a bundle with a queue report | A transaction of the largest size leaves no room for the report |
+| Scan the witness sets of a bundle | Chosen. It joins the format checks for relay, selection, EB validity and the wire version. With version 5 and only new peers, nothing scans |
+
+Each language has its own context, and each decoded the witness datums again, although the work counts them once. A nested datum of 16 kB
+with three languages took 1.21 times its price, against 0.70 with one. All contexts now share the decoded data.
+
 ## Exchange traffic
 
 A price update that spends the previous price invalidates every pending liquidation that reads it, and

@@ -3,10 +3,10 @@ import assert from "node:assert/strict";
 import { Blockfrost, Data, Kupmios, mintingPolicyToId, paymentCredentialOf, validatorToAddress } from "@lucid-evolution/lucid";
 import { connectProvider } from "./lucid_wallet.js";
 
-const { NODE_URL, PLUTUS_SCRIPT } = process.env;
+const { NODE_URL, PLUTUS_LANGUAGE, PLUTUS_SCRIPT } = process.env;
 const [provider, blockfrost] = [new Kupmios(NODE_URL, NODE_URL), new Blockfrost(`${NODE_URL}/api/v0`)];
 const lucid = await connectProvider(provider);
-const script = { type: "PlutusV3", script: PLUTUS_SCRIPT };
+const script = { type: `Plutus${PLUTUS_LANGUAGE}`, script: PLUTUS_SCRIPT };
 const scriptAddress = validatorToAddress("Custom", script);
 const unit = mintingPolicyToId(script) + Buffer.from("KUPMIOS").toString("hex");
 
@@ -33,7 +33,8 @@ assert.equal(await provider.getDatum(locked[0].datumHash), datum);
 
 const buildSpend = (localUPLCEval) => lucid.newTx().collectFrom(locked, Data.void()).attach.SpendingValidator(script).complete({ localUPLCEval });
 const spend = await buildSpend(false);
-assert.equal(spend.toHash(), (await buildSpend(true)).toHash(), "the node and Lucid compute different execution units");
+// Lucid's own evaluator finds no datum by its hash, which Plutus V1 needs.
+if (script.type === "PlutusV3") assert.equal(spend.toHash(), (await buildSpend(true)).toHash(), "the node and Lucid compute different execution units");
 const spendId = await includeTransaction(spend);
 assert.deepEqual(await lucid.utxosByOutRef(locked), []);
 console.log(spendId);

@@ -4,7 +4,7 @@ import { Data, mintingPolicyToId, validatorToAddress } from "@lucid-evolution/lu
 import { connectLucid } from "./lucid_wallet.js";
 
 const lucid = await connectLucid("/pending/api/v0");
-const script = { type: "PlutusV3", script: process.env.PLUTUS_SCRIPT };
+const script = { type: `Plutus${process.env.PLUTUS_LANGUAGE}`, script: process.env.PLUTUS_SCRIPT };
 const scriptAddress = validatorToAddress("Custom", script);
 const unit = mintingPolicyToId(script) + Buffer.from("LUCID").toString("hex");
 const submitTransaction = async (transaction) => (await transaction.sign.withWallet().complete()).submit();
@@ -15,7 +15,8 @@ await submitTransaction(await mint.pay.ToContract(scriptAddress, { kind: "asHash
 const locked = await lucid.utxosAtWithUnit(scriptAddress, unit);
 const buildSpend = (localUPLCEval) => lucid.newTx().collectFrom(locked, Data.void()).attach.SpendingValidator(script).complete({ localUPLCEval });
 const spend = await buildSpend(false);
-assert.equal(spend.toHash(), (await buildSpend(true)).toHash(), "the node and Lucid compute different execution units");
+// Lucid's own evaluator finds no datum by its hash, which Plutus V1 needs.
+if (script.type === "PlutusV3") assert.equal(spend.toHash(), (await buildSpend(true)).toHash(), "the node and Lucid compute different execution units");
 const spendId = await submitTransaction(spend);
 assert.deepEqual(await lucid.utxosAtWithUnit(scriptAddress, unit), []);
 assert.deepEqual(await lucid.utxosByOutRef(locked), []);

@@ -4,9 +4,10 @@ import { MeshTxBuilder, applyCborEncoding, resolveScriptHash, serializePlutusScr
 import { connectMesh } from "./mesh_wallet.js";
 
 const { provider, address, submitTransaction } = await connectMesh("/pending/api/v0");
+const version = process.env.PLUTUS_LANGUAGE;
 const code = applyCborEncoding(process.env.PLUTUS_SCRIPT);
-const { address: scriptAddress } = serializePlutusScript({ code, version: "V3" });
-const [policyId, tokenName] = [resolveScriptHash(code, "V3"), stringToHex("MESH")];
+const { address: scriptAddress } = serializePlutusScript({ code, version });
+const [policyId, tokenName] = [resolveScriptHash(code, version), stringToHex("MESH")];
 const tokens = { unit: policyId + tokenName, quantity: "3" };
 
 async function beginTransaction() {
@@ -14,13 +15,13 @@ async function beginTransaction() {
   return new MeshTxBuilder({ fetcher: provider, evaluator: provider }).txInCollateral(input.txHash, input.outputIndex, output.amount, address);
 }
 
-const lockId = await submitTransaction(
-  (await beginTransaction()).mintPlutusScriptV3().mint(tokens.quantity, policyId, tokenName).mintingScript(code).mintRedeemerValue(0).txOut(scriptAddress, [tokens]).txOutInlineDatumValue(1),
-);
+// Plutus V1 has no inline datums.
+const hasInlineDatum = version !== "V1";
+const lock = (await beginTransaction()).mintPlutusScript(version).mint(tokens.quantity, policyId, tokenName).mintingScript(code).mintRedeemerValue(0).txOut(scriptAddress, [tokens]);
+const lockId = await submitTransaction(hasInlineDatum ? lock.txOutInlineDatumValue(1) : lock.txOutDatumHashValue(1));
 // The builder looks up the pending input itself.
-const spendId = await submitTransaction(
-  (await beginTransaction()).spendingPlutusScriptV3().txIn(lockId, 0).txInScript(code).txInInlineDatumPresent().txInRedeemerValue(0).txOut(address, [tokens]),
-);
+const spend = (await beginTransaction()).spendingPlutusScript(version).txIn(lockId, 0).txInScript(code).txInRedeemerValue(0);
+const spendId = await submitTransaction((hasInlineDatum ? spend.txInInlineDatumPresent() : spend.txInDatumValue(1)).txOut(address, [tokens]));
 const [proceeds] = await provider.fetchAddressUTxOs(address, tokens.unit);
 assert.equal(proceeds.input.txHash, spendId);
 console.log(spendId);

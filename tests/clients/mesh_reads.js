@@ -1,6 +1,6 @@
 // Every read method of Mesh's Blockfrost provider returns the right value or throws.
 import assert from "node:assert/strict";
-import { BlockfrostProvider, DEFAULT_V2_COST_MODEL_LIST, DEFAULT_V3_COST_MODEL_LIST } from "@meshsdk/core";
+import { BlockfrostProvider, DEFAULT_V1_COST_MODEL_LIST, DEFAULT_V2_COST_MODEL_LIST, DEFAULT_V3_COST_MODEL_LIST } from "@meshsdk/core";
 import { ABSENT_HASH, assertFields, checkMethods, facts } from "./provider_checks.js";
 
 const { address, amounts, block, fee, ledgerParameters, transactionId } = facts;
@@ -49,7 +49,7 @@ await checkMethods(provider, OTHER_METHODS, {
   async fetchCostModels(call) {
     // Later parameters depend on Cardano's protocol version. The Plutus tests' script data hash covers them.
     const selectFirst = (model) => model.slice(0, 40);
-    assert.deepEqual((await call()).map(selectFirst), [[], DEFAULT_V2_COST_MODEL_LIST, DEFAULT_V3_COST_MODEL_LIST].map(selectFirst));
+    assert.deepEqual((await call()).map(selectFirst), [DEFAULT_V1_COST_MODEL_LIST, DEFAULT_V2_COST_MODEL_LIST, DEFAULT_V3_COST_MODEL_LIST].map(selectFirst));
   },
   async fetchProtocolParameters(call) {
     assertFields(await call(), { minFeeA: ledgerParameters.fee_per_byte, coinsPerUtxoSize: ledgerParameters.coins_per_utxo_byte });

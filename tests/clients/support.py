@@ -17,6 +17,8 @@ TIMEOUT_S = 300
 # The Plutus V3 programs `(lam _ (con unit ()))` and `(lam _ (error))`.
 ACCEPTING_SCRIPT = pycardano.PlutusV3Script(bytes.fromhex("450101002499"))
 FAILING_SCRIPT = pycardano.PlutusV3Script(bytes.fromhex("450101002601"))
+# The Plutus V1 program `(lam _ (lam _ (lam _ (con unit ()))))`, a validator and a minting policy.
+ACCEPTING_V1_SCRIPT = pycardano.PlutusV1Script(bytes.fromhex("46010000222499"))
 
 
 def wait_until(condition):

@@ -3,28 +3,32 @@
 import pycardano as cardano
 import pytest
 from gateway import Gateway, Wallet
-from support import ACCEPTING_SCRIPT, ADA, run_script
+from support import ACCEPTING_SCRIPT, ACCEPTING_V1_SCRIPT, ADA, run_script
 
 
 @pytest.mark.parametrize(
-    "script",
+    ("script", "language"),
     [
-        "mesh.js",
-        "lucid.js",
-        "mesh_plutus.js",
-        "lucid_plutus.js",
-        "ogmios.js",
-        "lucid_kupmios.js",
-        "blaze.js",
-        "lace.js",
+        ("mesh.js", "V3"),
+        ("lucid.js", "V3"),
+        ("mesh_plutus.js", "V3"),
+        ("mesh_plutus.js", "V1"),
+        ("lucid_plutus.js", "V3"),
+        ("lucid_plutus.js", "V1"),
+        ("ogmios.js", "V3"),
+        ("lucid_kupmios.js", "V3"),
+        ("lucid_kupmios.js", "V1"),
+        ("blaze.js", "V3"),
+        ("lace.js", "V3"),
     ],
 )
-def test_sdk_locks_spends_and_mints(devnet, script):
+def test_sdk_locks_spends_and_mints(devnet, script, language):
     output = run_script(
         script,
         NODE_URL=devnet.urls[1],
         SIGNING_KEY=devnet.faucet.key.payload.hex(),
-        PLUTUS_SCRIPT=ACCEPTING_SCRIPT.hex(),
+        PLUTUS_LANGUAGE=language,
+        PLUTUS_SCRIPT={"V1": ACCEPTING_V1_SCRIPT, "V3": ACCEPTING_SCRIPT}[language].hex(),
     )
     settlement_id = output.split()[-1]
     assert Gateway(devnet.urls[2]).wait_for_confirmation(settlement_id)["depth"] >= 2

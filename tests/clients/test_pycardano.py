@@ -8,7 +8,7 @@ import pycardano as cardano
 import pytest
 import requests
 from gateway import Gateway, Wallet
-from support import ACCEPTING_SCRIPT, ADA, FAILING_SCRIPT, wait_until
+from support import ACCEPTING_SCRIPT, ACCEPTING_V1_SCRIPT, ADA, FAILING_SCRIPT, wait_until
 
 
 def get_balance(context, wallet):
@@ -87,6 +87,30 @@ def test_mints_locks_and_spends_a_pending_output_with_plutus(devnet):
     observer = Gateway(devnet.urls[2])
     observer.wait_for_confirmation(gateway.context.submit_tx(spend))
     assert get_balance(observer.context, receiver) == value
+
+
+def test_spends_from_plutus_v1_by_witness_and_by_reference(devnet):
+    gateway, faucet, script = Gateway(devnet.urls[1]), devnet.faucet, ACCEPTING_V1_SCRIPT
+    script_hash, datum = cardano.script_hash(script), 1
+    address, holder = cardano.Address(script_hash, network=faucet.address.network), Wallet().address
+    builder = gateway.begin_transaction(faucet)
+    for _ in range(2):
+        builder.add_output(cardano.TransactionOutput(address, 5 * ADA, cardano.datum_hash(datum)))
+    builder.add_output(cardano.TransactionOutput(holder, 5 * ADA, script=script))
+    lock_id = gateway.submit_transaction(builder, faucet)
+    gateway.wait_for_confirmation(lock_id)
+    assert gateway.get_json(f"/api/v0/scripts/{script_hash}")["type"] == "plutusV1"
+
+    outputs = gateway.context.utxos(address)
+    locked = [utxo for utxo in outputs if str(utxo.input.transaction_id) == lock_id]
+    (published,) = gateway.context.utxos(holder)
+    for output, source in zip(locked, [script, published], strict=True):
+        builder = cardano.TransactionBuilder(gateway.context).add_input_address(faucet.address)
+        builder.add_script_input(output, source, datum, cardano.Redeemer(0))
+        spend_id = gateway.context.submit_tx(builder.build_and_sign([faucet.key], faucet.address))
+        Gateway(devnet.urls[2]).wait_for_confirmation(spend_id)
+        (redeemer,) = gateway.get_json(f"/api/v0/txs/{spend_id}/redeemers")
+        assert redeemer["script_hash"] == str(script_hash)
 
 
 def test_evaluation_names_the_failing_script(devnet):

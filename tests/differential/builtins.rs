@@ -80,7 +80,7 @@ fn run_script<'a>(
     language: Language,
     script: &[u8],
 ) -> surge_plutus::Evaluation<'a> {
-    let model = CostModel::get_default(language).unwrap();
+    let model = CostModel::get_default(language);
     Program::decode(arena, language, script)
         .unwrap()
         .evaluate(arena, model, &[], ExUnits::MAX)
@@ -103,15 +103,15 @@ fn evaluate_with_aiken(language: Language, script: &[u8]) -> Option<(ExUnits, Op
         uplc::ast::Program::<DeBruijn>::from_cbor(script, &mut Vec::new())
             .unwrap()
             .into();
-    let version = if language == Language::V3 {
-        uplc::Language::PlutusV3
-    } else {
-        uplc::Language::PlutusV2
+    let version = match language {
+        Language::V1 => uplc::Language::PlutusV1,
+        Language::V2 => uplc::Language::PlutusV2,
+        Language::V3 => uplc::Language::PlutusV3,
     };
     let evaluation = program.eval_as_with_protocol(
         &version,
         10,
-        CostModel::get_default(language)?.parameters(),
+        CostModel::get_default(language).parameters(),
         None,
     );
     let units = ExUnits {
@@ -142,6 +142,7 @@ fn results_and_units_are_equal() {
     for (language, last_builtin) in [
         (Language::V2, VerifySchnorrSignature),
         (Language::V3, Ripemd160),
+        (Language::V1, MkNilPairData),
     ] {
         let operands = list_operands(language);
         for builtin in (0..=last_builtin as u8).filter_map(Builtin::from_repr) {

@@ -11,7 +11,95 @@ use surge_plutus::Expression;
 
 const DATUM: &[u8] = &[0xd8, 0x79, 0x9f, 0x01, 0x41, 0x00, 0xff];
 
+/// Plutus V1 lacks `serialiseData`, so this script walks its arguments, and hashes each node.
+fn create_v1_hashing_script(arity: u32) -> Vec<u8> {
+    let call = |builtin: &str, force_count: usize, arguments: &str| {
+        let (forces, ends) = ("(force ".repeat(force_count), ")".repeat(force_count));
+        format!("[{forces}(builtin {builtin}){ends} {arguments}]")
+    };
+    let join = |left: &str, right: &str| {
+        call(
+            "blake2b_256",
+            0,
+            &call("appendByteString", 0, &format!("{left} {right}")),
+        )
+    };
+    // `consByteString` reduces its integer modulo 256, so a remainder by 257 also covers the higher bits.
+    let hash_integer = |integer: &str| {
+        let remainder = call("modInteger", 0, &format!("{integer} (con integer 257)"));
+        call(
+            "consByteString",
+            0,
+            &format!("{remainder} (con bytestring #)"),
+        )
+    };
+    let hash_list = |list: &str, hash_head: &str| {
+        let tail = format!("[next next {}]", call("tailList", 1, "list"));
+        let head = format!("[(lam head {hash_head}) {}]", call("headList", 1, "list"));
+        let branches = format!(
+            "list (delay (con bytestring #)) (delay {})",
+            join(&head, &tail)
+        );
+        let body = call("chooseList", 2, &branches);
+        format!("[(lam next [next next {list}]) (lam next (lam list (force {body})))]")
+    };
+    let [constr, map, list, integer, bytes] = [
+        "unConstrData",
+        "unMapData",
+        "unListData",
+        "unIData",
+        "unBData",
+    ]
+    .map(|builtin| call(builtin, 0, "data"));
+    let [key, value] =
+        ["fstPair", "sndPair"].map(|builtin| format!("[hash hash {}]", call(builtin, 2, "head")));
+    let branches = [
+        join(
+            &hash_integer(&call("fstPair", 2, &constr)),
+            &hash_list(&call("sndPair", 2, &constr), "[hash hash head]"),
+        ),
+        join(
+            "(con bytestring #f1)",
+            &hash_list(&map, &join(&key, &value)),
+        ),
+        join(
+            "(con bytestring #f2)",
+            &hash_list(&list, "[hash hash head]"),
+        ),
+        join("(con bytestring #f3)", &hash_integer(&integer)),
+        join("(con bytestring #f4)", &bytes),
+    ]
+    .map(|branch| format!("(delay {branch})"));
+    let hash = call("chooseData", 1, &format!("data {}", branches.join(" ")));
+    let digest = (0..arity).fold("(con bytestring #)".to_owned(), |digest, index| {
+        join(&digest, &format!("[hash hash argument{index}]"))
+    });
+    let [left, right] = [("sha2_256", 0), ("blake2b_256", 1)].map(|(builtin, index)| {
+        let byte = call(
+            "indexByteString",
+            0,
+            &format!("digest (con integer {index})"),
+        );
+        let length = call("multiplyInteger", 0, &format!("{byte} (con integer 8)"));
+        let operands = format!(
+            "(con integer 0) {length} (con bytestring #{})",
+            "00".repeat(2_048)
+        );
+        call(builtin, 0, &call("sliceByteString", 0, &operands))
+    });
+    let comparison = call("equalsByteString", 0, &format!("{left} {right}"));
+    let body = format!(
+        "[(lam hash [(lam digest {comparison}) {digest}]) (lam hash (lam data (force {hash})))]"
+    );
+    let term = (0..arity).fold(body, |body, index| format!("(lam argument{index} {body})"));
+    let program = uplc::parser::program(&format!("(program 1.0.0 {term})")).unwrap();
+    program.to_debruijn().unwrap().to_cbor().unwrap()
+}
+
 fn create_hashing_script(language: Language, arity: u32) -> Vec<u8> {
+    if language == Language::V1 {
+        return create_v1_hashing_script(arity);
+    }
     let (variable, integer) = (Expression::from_variable, Expression::from_integer);
     let encodings =
         (1..=arity).map(|index| Expression::call_builtin(SerialiseData, [variable(index)]));
@@ -39,7 +127,12 @@ fn create_hashing_script(language: Language, arity: u32) -> Vec<u8> {
         .to_script(language)
 }
 
-fn create_output(generator: &mut StdRng, payment: Credential, datum: Option<Datum<'_>>) -> Output {
+fn create_output(
+    generator: &mut StdRng,
+    language: Language,
+    payment: Credential,
+    datum: Option<Datum<'_>>,
+) -> Output {
     let stake_hash = Hash28(generator.random());
     let address = match [
         Some(Credential::Key(stake_hash)),
@@ -63,8 +156,7 @@ fn create_output(generator: &mut StdRng, payment: Credential, datum: Option<Datu
         };
         value = value.with_asset(asset, generator.random());
     }
-    let script = generator
-        .random::<bool>()
+    let script = (generator.random::<bool>() && language > Language::V1)
         .then(|| NativeScript::require_any_key(&[stake_hash]));
     Output::with_attachments(&address, &value, datum, script.as_ref()).unwrap()
 }
@@ -117,17 +209,23 @@ fn create_transaction(
     let datum = *[Datum::Inline(DATUM), Datum::Hash(Hash32::digest(DATUM))]
         .choose(generator)
         .unwrap();
+    let datum = match language {
+        Language::V1 => Datum::Hash(Hash32::digest(DATUM)),
+        _ => datum,
+    };
     let [locked, funds, referenced] =
         [(owner, Some(datum)), (key, None), (key, Some(datum))].map(|(payment, datum)| {
             let reference =
                 TransactionId(Hash32(generator.random())).get_output_reference(generator.random());
-            (reference, create_output(generator, payment, datum))
+            (
+                reference,
+                create_output(generator, language, payment, datum),
+            )
         });
     let mut builder = TransactionBuilder::new()
         .add_input(locked.0, &locked.1)
         .add_input(funds.0, &funds.1)
-        .add_reference_input(referenced.0, &referenced.1)
-        .add_output(create_output(generator, key, Some(datum)))
+        .add_output(create_output(generator, language, key, Some(datum)))
         .mint_asset(
             AssetId {
                 policy: authorizer.hash(),
@@ -139,10 +237,14 @@ fn create_transaction(
         .add_plutus_script(language, &validator)
         .add_plutus_script(language, &policy)
         .add_datum(DATUM);
-    // In Plutus V2, Cardano sorts withdrawals by keys first, and Aiken by scripts first.
+    // Aiken has Babbage's rule, which refuses reference inputs and scripts in Plutus V1.
+    if language > Language::V1 {
+        builder = builder.add_reference_input(referenced.0, &referenced.1);
+    }
+    // In Plutus V1 and V2, Cardano sorts withdrawals by keys first, and Aiken by scripts first.
     builder = list_stake_actions(key, authorizer)
         .into_iter()
-        .skip((language == Language::V2).into())
+        .skip((language < Language::V3).into())
         .fold(builder, TransactionBuilder::add_stake_action);
     for set_bound in [
         TransactionBuilder::set_valid_from,
@@ -177,12 +279,13 @@ fn contexts_and_units_are_equal() {
         start_time_ms: 1_800_000_000_000,
         slot_length_ms: 125,
     };
-    for language in [Language::V3, Language::V2].repeat(300) {
+    for language in [Language::V3, Language::V2, Language::V1].repeat(300) {
         let (transaction, outputs) = create_transaction(&mut generator, language);
         let actual = evaluate_transaction(
             &transaction.bytes,
             |reference| outputs.get(reference).cloned(),
             &LedgerParameters::default(),
+            ProtocolVersion::LATEST,
             schedule,
         );
         let encoded_outputs = Vec::from_iter(
@@ -192,7 +295,7 @@ fn contexts_and_units_are_equal() {
         );
         let models = codec::encode(&BTreeMap::from([(
             language as u8 - 1,
-            CostModel::get_default(language).unwrap().parameters(),
+            CostModel::get_default(language).parameters(),
         )]));
         let expected = uplc::tx::eval_phase_two_raw_with_protocol(
             &transaction.bytes,

@@ -82,11 +82,12 @@ pub fn evaluate_scripts(
     bytes: Bytes,
     additional: &BTreeMap<OutputReference, Output>,
 ) -> ApiResult<Evaluation> {
-    let parameters = &chain.state.get_epoch_context()?.parameters.ledger;
+    let parameters = &chain.state.get_epoch_context()?.parameters;
+    let (ledger, version) = (&parameters.ledger, parameters.protocol_version);
     let schedule = chain.state.config.get_slot_schedule();
     run_with_inputs(chain, &bytes, additional, |inputs| {
         let resolve_input = |reference: &_| inputs.get(reference).cloned();
-        evaluate_transaction(&bytes, resolve_input, parameters, schedule)
+        evaluate_transaction(&bytes, resolve_input, ledger, version, schedule)
     })
 }
 

@@ -5,7 +5,7 @@ mod packing;
 mod payload;
 mod zstandard;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
@@ -109,6 +109,7 @@ struct BundleContent {
     is_urgent: bool,
     queue_report: Option<QueueReport>,
     is_conforming: bool,
+    has_plutus_v1_witness: OnceLock<bool>,
     transactions: Vec<Bytes>,
     signature: ed25519::Signature,
 }
@@ -225,6 +226,7 @@ impl Bundle {
             is_urgent: fields.is_urgent,
             queue_report: fields.queue_report,
             is_conforming,
+            has_plutus_v1_witness: OnceLock::new(),
             transactions,
             signature,
         }))
@@ -262,7 +264,16 @@ impl Bundle {
     pub fn has_permitted_format(&self, rules: Rules) -> bool {
         (rules.has_packed_bundles || !self.is_packed())
             && (rules.has_queue_reports || self.queue_report().is_none())
+            && (rules.has_plutus_v1 || !self.has_plutus_v1_witness())
             && self.is_conforming()
+    }
+
+    /// Returns whether a transaction has a Plutus V1 witness. A node that implements only protocol
+    /// version 4 bans the sender of such a bundle.
+    pub fn has_plutus_v1_witness(&self) -> bool {
+        let mut transactions = self.transactions().iter();
+        *(self.0.has_plutus_v1_witness)
+            .get_or_init(|| transactions.any(|bytes| surge_ledger::has_plutus_v1_witness(bytes)))
     }
 
     /// Returns whether all Zstandard decoders agree on the payload. Any other bundle is valid only in

@@ -61,6 +61,8 @@ pub enum EbError {
     PackedBundle(BundleHash),
     #[error("bundle {0} has a queue report, which requires protocol version 5")]
     QueueReport(BundleHash),
+    #[error("bundle {0} has a Plutus V1 witness, which needs protocol version 5")]
+    PlutusV1Witness(BundleHash),
     #[error(
         "bundle {0} has a nonconforming Zstandard frame, which only protocol version 2 permits"
     )]
@@ -210,6 +212,10 @@ impl EbData {
             ensure!(
                 rules.has_queue_reports || bundle.queue_report().is_none(),
                 EbError::QueueReport(entry.bundle)
+            );
+            ensure!(
+                rules.has_plutus_v1 || !bundle.has_plutus_v1_witness(),
+                EbError::PlutusV1Witness(entry.bundle)
             );
             ensure!(
                 context.permits_origin(bundle.origin()),

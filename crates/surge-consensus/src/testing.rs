@@ -142,6 +142,32 @@ impl TestNetwork {
         self.sign_transaction(self.begin_payment(fund_index).pad_to(500))
     }
 
+    /// Creates a transaction that mints with a Plutus V1 witness. It spends the output at `fund_index`.
+    pub fn create_plutus_v1_mint(&self, fund_index: usize) -> Arc<VerifiedTransaction> {
+        use surge_ledger::{AssetId, ExUnits, Language, RedeemerPointer, RedeemerTag, Script};
+        /// `(lam _ (lam _ (con unit ())))`
+        const POLICY: &[u8] = &[0x46, 1, 0, 0, 0x22, 0x49, 0x81];
+        let asset = AssetId {
+            policy: Script::from_plutus(Language::V1, POLICY).hash(),
+            name: Vec::new(),
+        };
+        let pointer = RedeemerPointer {
+            tag: RedeemerTag::Mint,
+            index: 0,
+        };
+        let units = ExUnits {
+            memory: 1_000,
+            steps: 200_000,
+        };
+        let builder = self
+            .begin_payment(fund_index)
+            .mint_asset(asset, 1)
+            .add_plutus_script(Language::V1, POLICY)
+            .set_redeemer(pointer, &[0], units)
+            .add_collateral(self.funds[fund_index].0);
+        self.sign_transaction(builder)
+    }
+
     /// Creates a payment that spends the change of `parent`.
     pub fn create_child(&self, parent: &VerifiedTransaction) -> Arc<VerifiedTransaction> {
         let (reference, output) = parent.iter_outputs().last().expect("the parent has change");

@@ -5,6 +5,7 @@ use std::time::Instant;
 use surge_crypto::{Hash28, Hash32, bls, codec, ed25519};
 use surge_ledger::costly::{self, CostlyScript};
 use surge_ledger::*;
+use surge_plutus::{Builtin, Expression};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -181,7 +182,7 @@ fn list_stake_cases(base: &Case) -> [(&'static str, Case); 3] {
 }
 
 fn share_witness_datum(base: &Case, datum: &[u8]) -> Case {
-    let script = surge_plutus::Expression::create_unit()
+    let script = Expression::create_unit()
         .wrap_in_lambda()
         .to_script(Language::V3);
     let owner = Credential::Script(Script::from_plutus(Language::V3, &script).hash());
@@ -219,6 +220,62 @@ fn share_witness_datum(base: &Case, datum: &[u8]) -> Case {
             },
         )
     })
+}
+
+/// Adds a minting policy of each of `languages`. Each language has its own context.
+fn add_policies(base: &Case, languages: &[Language], body: &Expression, units: ExUnits) -> Case {
+    base.edit_builder(languages.len() as u16, |builder, index| {
+        let language = languages[usize::from(index)];
+        let arity = if language == Language::V3 { 1 } else { 2 };
+        let term = (0..arity).fold(body.clone(), |term, _| term.wrap_in_lambda());
+        let script = term.to_script(language);
+        let asset = AssetId {
+            policy: Script::from_plutus(language, &script).hash(),
+            name: Vec::new(),
+        };
+        let pointer = RedeemerPointer {
+            tag: RedeemerTag::Mint,
+            index: index.into(),
+        };
+        builder
+            .mint_asset(asset, 1)
+            .add_plutus_script(language, &script)
+            .set_redeemer(pointer, &[0], units)
+            .add_collateral(base.outputs[0].0)
+    })
+}
+
+/// Returns the cheapest and the costliest contexts of `languages`.
+fn list_language_cases(
+    base: &Case,
+    nested_lists: &[u8],
+    languages: &[Language],
+) -> [(String, Case); 3] {
+    let units = ExUnits {
+        memory: 1_000,
+        steps: 200_000,
+    };
+    let short = add_policies(base, languages, &Expression::create_unit(), units);
+    let coin = Value::from_coin(100_000_000);
+    let hash = Some(Datum::Hash(Hash32::digest(nested_lists)));
+    let named = Output::with_script(&base.get_address(), &coin, hash, None).unwrap();
+    let assets = base.create_output(&costly::create_large_value(), None, None);
+    [
+        ("nothing", short.clone()),
+        (
+            "nested datum",
+            short.edit_builder(1, |builder, _| {
+                builder.add_output(named.clone()).add_datum(nested_lists)
+            }),
+        ),
+        (
+            "3,600 assets",
+            short
+                .add_inputs(&assets, 3, TransactionBuilder::add_input)
+                .edit_builder(3, |builder, _| builder.add_output(assets.clone())),
+        ),
+    ]
+    .map(|(name, case)| (format!("{languages:?}: {name}"), case))
 }
 
 fn main() {
@@ -319,7 +376,11 @@ fn main() {
         ),
         (
             "script, 20 references to datums",
-            short_script.add_references(&datum, 20),
+            // Equal datums would be decoded once.
+            (0..20).fold(short_script.clone(), |case, last_byte| {
+                let distinct = [&nested_lists[..nested_lists.len() - 1], &[last_byte]].concat();
+                case.add_references(&base.create_output(&coin, Some(&distinct), None), 1)
+            }),
         ),
         ("script that does nothing", short_script.clone()),
         (
@@ -338,5 +399,23 @@ fn main() {
     );
     for (name, case) in cases.into_iter().chain(list_stake_cases(&base)) {
         case.print_measurement(name);
+    }
+    // It leaves room for three policies.
+    let datum = [&[0x98, 78], &nested_lists[2..15_602]].concat();
+    for languages in [&[Language::V1][..], &[Language::V2], &Language::ALL] {
+        for (name, case) in list_language_cases(&base, &datum, languages) {
+            case.print_measurement(&name);
+        }
+    }
+    let hash = Expression::call_builtin(Builtin::Sha3_256, [Expression::from_bytes(&[0; 8])]);
+    for language in Language::ALL {
+        add_policies(
+            &base,
+            &[language],
+            &hash.clone().repeat_forever(),
+            max_units,
+        )
+        .edit_builder(1, |builder, _| builder.forfeit_collateral())
+        .print_measurement(&format!("[{language}]: endless hashing"));
     }
 }

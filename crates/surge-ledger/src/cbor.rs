@@ -319,7 +319,7 @@ fn add_context<T>(context: &str, error: DecodeError) -> Result<T> {
 }
 
 /// An encoded item, which is written verbatim.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Raw<T>(pub T);
 
 impl<C, T: AsRef<[u8]>> Encode<C> for Raw<T> {

@@ -136,10 +136,7 @@ fn assemble_script(call_count: i128) -> Vec<u8> {
 }
 
 fn measure_steps(script: &[u8]) -> u64 {
-    let (arena, model) = (
-        Arena::default(),
-        CostModel::get_default(Language::V3).expect("Plutus V3 has a cost model"),
-    );
+    let (arena, model) = (Arena::default(), CostModel::get_default(Language::V3));
     let program = Program::decode(&arena, Language::V3, script).expect("the script is well formed");
     program
         .evaluate(&arena, model, &[arena.create_integer(0)], ExUnits::MAX)

@@ -15,7 +15,7 @@ use crate::{
 pub enum UnsupportedFeature {
     #[error("Plutus (scripts, redeemers and collateral) needs protocol version 2")]
     Plutus,
-    #[error("Plutus V1 is not supported; use Plutus V2 or V3")]
+    #[error("Plutus V1 needs protocol version 5")]
     PlutusV1,
     #[error("Conway governance (votes, proposals, DReps, committee and treasury) is not supported")]
     Governance,

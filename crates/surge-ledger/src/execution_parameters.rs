@@ -7,7 +7,7 @@ use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::parameters::MAX_PRICE;
-use crate::{CostModel, ExUnits, Language, Work};
+use crate::{CostModel, ExUnits, Language, Rules, Work};
 
 /// The denominator of the prices of execution units.
 pub const EX_UNIT_PRICE_DENOMINATOR: u64 = 1_000_000_000;
@@ -48,20 +48,15 @@ pub struct ExecutionParameters {
     pub cost_models: CostModels,
 }
 
-/// The cost model of each language that can run.
+/// The cost model of each language, including those that the protocol version does not run.
 #[derive(Clone, PartialEq, Eq)]
 pub struct CostModels(pub Arc<std::collections::BTreeMap<Language, CostModel>>);
 
 impl Default for CostModels {
     fn default() -> Self {
         static DEFAULTS: LazyLock<CostModels> = LazyLock::new(|| {
-            let get_entry = |language| Some((language, CostModel::get_default(language)?.clone()));
-            CostModels(Arc::new(
-                [Language::V2, Language::V3]
-                    .into_iter()
-                    .filter_map(get_entry)
-                    .collect(),
-            ))
+            let get_entry = |language| (language, CostModel::get_default(language).clone());
+            CostModels(Arc::new(Language::ALL.map(get_entry).into()))
         });
         DEFAULTS.clone()
     }
@@ -99,9 +94,9 @@ impl ExecutionParameters {
         }
     }
 
-    /// Returns the cost model of `language`, if its scripts can run.
-    pub fn get_cost_model(&self, language: Language) -> Option<&CostModel> {
-        self.cost_models.0.get(&language)
+    /// Returns the cost model of `language`, if its scripts can run under `rules`.
+    pub fn get_cost_model(&self, language: Language, rules: Rules) -> Option<&CostModel> {
+        (self.cost_models.0.get(&language)).filter(|_| rules.check_language(language).is_ok())
     }
 
     /// Returns each parameter's name, value and permitted range.

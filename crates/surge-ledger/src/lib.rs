@@ -70,8 +70,8 @@ pub use state::{
 pub use surge_plutus::{CostModel, ExUnits, Language};
 pub use transaction::{
     MAX_TRANSACTION_BYTES, SignatureWitness, TransactionContents, TransactionDeclaration,
-    VerifiedTransaction, compute_transaction_id, restore_transaction, verify_transaction,
-    verify_transactions,
+    VerifiedTransaction, compute_transaction_id, has_plutus_v1_witness, restore_transaction,
+    verify_transaction, verify_transactions,
 };
 pub use types::{Coin, Epoch, OutputReference, PoolId, Slot, SlotSchedule, TransactionId};
 pub use value::{AssetId, Value};

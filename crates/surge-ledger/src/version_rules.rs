@@ -3,14 +3,14 @@
 //! Signed history keeps the rules of its version, so the values of a released version never change.
 //! Code tests a field of [`Rules`], and never compares version numbers.
 
-use crate::ProtocolVersion;
+use crate::{Language, ProtocolVersion, UnsupportedFeature};
 
 /// The rules of one protocol version. An announcement has those of its anchor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rules {
     /// Transactions decode as in Conway, with Plutus scripts, Byron addresses and bootstrap witnesses.
     /// `VerifiedTransaction` caches one stateless verdict per value of this field, so no other field
-    /// may affect a stateless rule.
+    /// may affect decoding.
     pub has_conway_format: bool,
     /// The sizes of a transaction and of a value do not depend on how their headers are encoded.
     pub has_canonical_sizes: bool,
@@ -56,6 +56,9 @@ pub struct Rules {
     pub has_endorsed_timing: bool,
     /// A bundle may state its origin's wait and fee floor.
     pub has_queue_reports: bool,
+    /// Plutus V1 scripts run, and may be witnesses. Otherwise an EB is invalid if one of its bundles
+    /// has such a witness, even in a transaction that it does not select.
+    pub has_plutus_v1: bool,
 }
 
 impl Rules {
@@ -86,6 +89,14 @@ impl Rules {
 
             has_endorsed_timing: version >= ProtocolVersion::V5,
             has_queue_reports: version >= ProtocolVersion::V5,
+            has_plutus_v1: version >= ProtocolVersion::V5,
+        }
+    }
+
+    pub(crate) fn check_language(self, language: Language) -> Result<(), UnsupportedFeature> {
+        match language == Language::V1 && !self.has_plutus_v1 {
+            true => Err(UnsupportedFeature::PlutusV1),
+            false => Ok(()),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Searches for the scripts that take the most time per step, and per byte to decode.
 //!
 //! It calls each builtin in a loop, on every combination of operands that the builtin accepts.
+//! Arguments such as `XorByteString` limit the search to those builtins.
 
 use std::time::Instant;
 
@@ -88,7 +89,7 @@ fn measure_min_ns(repeat_count: usize, mut run: impl FnMut()) -> f64 {
 
 /// Returns the nanoseconds per 1,000 steps of a term that runs until the budget ends.
 fn measure_term(term: &Expression) -> Option<f64> {
-    let (script_arena, model) = (Arena::default(), CostModel::get_default(Language::V3)?);
+    let (script_arena, model) = (Arena::default(), CostModel::get_default(Language::V3));
     let program =
         Program::decode(&script_arena, Language::V3, &term.to_script(Language::V3)).ok()?;
     let count_steps = || {
@@ -135,9 +136,11 @@ fn find_slowest_call(builtin: Builtin, operands: &[(String, Expression)]) -> Opt
 
 fn main() {
     let operands = list_operands();
+    let names = Vec::from_iter(std::env::args().skip(1).filter(|name| name != "--bench"));
     let mut results = Vec::from_iter(
         (0..)
             .map_while(Builtin::from_repr)
+            .filter(|builtin| names.is_empty() || names.contains(&format!("{builtin:?}")))
             .filter_map(|builtin| find_slowest_call(builtin, &operands)),
     );
     let unit = Expression::create_unit();
@@ -156,7 +159,7 @@ fn main() {
         );
     }
     results.sort_by(|left, right| right.0.total_cmp(&left.0));
-    for (time_ns, name) in &results[..REPORTED_COUNT] {
+    for (time_ns, name) in results.iter().take(REPORTED_COUNT) {
         println!("{time_ns:6.2} ns per 1,000 steps: {name}");
     }
     for (name, field) in [

@@ -42,7 +42,7 @@ fn main() -> Result<()> {
 
 fn evaluate_flat<'a>(arena: &'a Arena, flat: &[u8]) -> Result<Evaluation<'a>> {
     let script = minicbor::to_vec(<&minicbor::bytes::ByteSlice>::from(flat))?;
-    let model = CostModel::get_default(Language::V3).context("no cost model")?;
+    let model = CostModel::get_default(Language::V3);
     Ok(Program::decode(arena, Language::V3, &script)?.evaluate(arena, model, &[], BUDGET))
 }
 

@@ -50,3 +50,7 @@ pub enum Language {
     V2 = 2,
     V3 = 3,
 }
+
+impl Language {
+    pub const ALL: [Self; 3] = [Self::V1, Self::V2, Self::V3];
+}

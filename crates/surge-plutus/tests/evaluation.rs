@@ -17,12 +17,7 @@ fn evaluate_term(
 ) -> (Result<Vec<u8>, EvaluationError>, ExUnits) {
     let arena = Arena::default();
     let program = Program::decode(&arena, language, &term.to_script(language)).unwrap();
-    let evaluation = program.evaluate(
-        &arena,
-        CostModel::get_default(language).unwrap(),
-        &[],
-        BUDGET,
-    );
+    let evaluation = program.evaluate(&arena, CostModel::get_default(language), &[], BUDGET);
     let result = evaluation.result.map(|value| match value {
         Value::Bytes(bytes) => bytes.to_vec(),
         Value::Bool(value) => vec![value.into()],
@@ -169,10 +164,7 @@ fn deep_terms_and_data_need_no_deep_stack() {
         assert_eq!(evaluate_term(Language::V3, &term).0, Ok(vec![1]));
         // 16,000 times `(force (delay ...))` around `error`.
         let script = [&[0x59, 0x3e, 0x84, 1, 0, 0], &[0x51; 16_000][..], &[0x61]].concat();
-        let (arena, model) = (
-            Arena::default(),
-            CostModel::get_default(Language::V3).unwrap(),
-        );
+        let (arena, model) = (Arena::default(), CostModel::get_default(Language::V3));
         let program = Program::decode(&arena, Language::V3, &script).unwrap();
         assert_eq!(
             program.evaluate(&arena, model, &[], BUDGET).result.err(),
@@ -208,10 +200,7 @@ fn only_the_last_traces_are_kept() {
     let script = Expression::call_builtin(Trace, arguments)
         .repeat_forever()
         .to_script(Language::V2);
-    let (arena, model) = (
-        Arena::default(),
-        CostModel::get_default(Language::V2).unwrap(),
-    );
+    let (arena, model) = (Arena::default(), CostModel::get_default(Language::V2));
     let evaluation = Program::decode(&arena, Language::V2, &script)
         .unwrap()
         .evaluate(&arena, model, &[], BUDGET);

@@ -78,7 +78,9 @@ impl Effects {
     /// Sends `message`, unless the version of `peer` is too old to decode it.
     pub fn send(&mut self, peer: PeerId, priority: Priority, message: impl Into<Message>) {
         let message = message.into();
-        if message.get_min_version() <= self.get_peer_version(peer) {
+        let version = self.get_peer_version(peer);
+        // The second test may scan the transactions of a bundle.
+        if version == WireVersion::LATEST || message.get_min_version() <= version {
             self.sent_control_bytes += message.count_control_bytes();
             self.emit(Output::Send {
                 peer,

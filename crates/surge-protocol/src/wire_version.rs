@@ -67,4 +67,12 @@ mod tests {
             assert_eq!(message.get_min_version(), expected);
         }
     }
+
+    #[test]
+    fn bundle_with_a_plutus_v1_witness_needs_wire_version_6() {
+        let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+        let verified = network.create_bundle(0, &[network.create_plutus_v1_mint(0)]);
+        let message = Message::from(DiffusionMessage::Bundle(verified.bundle.clone()));
+        assert_eq!(message.get_min_version(), WireVersion::V6);
+    }
 }

@@ -5,7 +5,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde_json::{Value, json};
 use surge_consensus::{MAX_HEADER_BYTES, Parameters};
-use surge_ledger::{EX_UNIT_PRICE_DENOMINATOR, Epoch, ExecutionParameters};
+use surge_ledger::{EX_UNIT_PRICE_DENOMINATOR, Epoch, ExecutionParameters, Language, Rules};
 
 use crate::access::Client;
 use crate::base_url::BaseUrlOptions;
@@ -154,12 +154,12 @@ fn convert_parameters(source: &Parameters) -> Value {
         parameters[name] = Value::Null;
     }
     if let Some(execution) = &ledger.execution {
-        add_execution_parameters(&mut parameters, execution);
+        add_execution_parameters(&mut parameters, execution, source.rules());
     }
     parameters
 }
 
-fn add_execution_parameters(parameters: &mut Value, execution: &ExecutionParameters) {
+fn add_execution_parameters(parameters: &mut Value, execution: &ExecutionParameters, rules: Rules) {
     let convert_price = |price: u64| Value::from(price as f64 / EX_UNIT_PRICE_DENOMINATOR as f64);
     parameters["price_mem"] = convert_price(execution.memory_price);
     parameters["price_step"] = convert_price(execution.step_price);
@@ -170,8 +170,11 @@ fn add_execution_parameters(parameters: &mut Value, execution: &ExecutionParamet
         parameters[format!("max_{scope}_ex_mem")] = execution.max_memory_units.to_string().into();
         parameters[format!("max_{scope}_ex_steps")] = execution.max_step_units.to_string().into();
     }
-    for (language, model) in execution.cost_models.0.iter() {
-        let name = format!("PlutusV{}", *language as u8);
+    for language in Language::ALL {
+        let Some(model) = execution.get_cost_model(language, rules) else {
+            continue;
+        };
+        let name = format!("Plutus{language}");
         // pycardano reads the values in the order of their keys, and ignores the names. JavaScript
         // keeps that order only for keys with a leading zero.
         let entries = model.parameters().iter().enumerate();
@@ -179,5 +182,24 @@ fn add_execution_parameters(parameters: &mut Value, execution: &ExecutionParamet
             .map(|(index, cost)| (format!("{index:04}"), *cost))
             .collect();
         parameters["cost_models_raw"][&name] = model.parameters().into();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surge_consensus::ChainRule;
+    use surge_ledger::ProtocolVersion;
+
+    use super::*;
+
+    #[test]
+    fn plutus_v1_has_a_cost_model_from_version_5() {
+        for (version, expected_count) in [(ProtocolVersion::V4, 0), (ProtocolVersion::V5, 166)] {
+            let parameters = Parameters::new(ChainRule::Pipelined).with_version(version);
+            let models = &convert_parameters(&parameters)["cost_models_raw"];
+            let count_costs = |name| models[name].as_array().unwrap().len();
+            let counts = ["PlutusV1", "PlutusV2"].map(count_costs);
+            assert_eq!(counts, [expected_count, 175]);
+        }
     }
 }

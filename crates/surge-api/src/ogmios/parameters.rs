@@ -84,8 +84,9 @@ fn describe_shelley_parameters(parameters: &Parameters) -> Value {
 fn describe_alonzo_parameters(parameters: &Parameters) -> Value {
     let (ledger, execution) = (&parameters.ledger, parameters.ledger.execution.as_ref());
     // Lucid requires every language, so one that the chain lacks has an empty model.
-    let cost_models = [Language::V1, Language::V2, Language::V3].map(|language| {
-        let model = execution.and_then(|execution| execution.get_cost_model(language));
+    let cost_models = Language::ALL.map(|language| {
+        let model =
+            execution.and_then(|execution| execution.get_cost_model(language, parameters.rules()));
         let costs = model.map_or(&[][..], |model| model.parameters());
         (get_language_name(Some(language)), costs)
     });

@@ -247,3 +247,35 @@ fn nonconforming_bundle_is_valid_only_under_version_2() {
         }
     }
 }
+
+/// Earlier releases cannot verify such a bundle, whichever transactions the EB selects.
+#[test]
+fn bundle_with_a_plutus_v1_witness_needs_version_5_even_if_that_is_not_selected() {
+    for version in [ProtocolVersion::V4, ProtocolVersion::V5] {
+        let network = create_versioned_network(ChainRule::Pipelined, version);
+        let transactions = [network.create_payment(0), network.create_plutus_v1_mint(1)];
+        let encodings = Vec::from_iter(transactions.iter().map(|each| each.bytes().clone()));
+        let (config, key) = (&network.config, &network.pools[0].keys.node_key);
+        let bundle = Bundle::sign_for_version(config, version, key, 0, false, encodings);
+        let verified = verify_bundles(config, &[bundle]).remove(0).unwrap();
+        let (context, ledger) = (
+            network.genesis_block.praos.context(),
+            &network.genesis_block.ledger,
+        );
+        let is_permitted = version == ProtocolVersion::V5;
+        assert_eq!(context.permits_format(&verified.bundle), is_permitted);
+        for index in 0..2 {
+            let data = create_data(
+                &verified,
+                vec![ManifestEntry::new(&verified.bundle, [index])],
+            );
+            let result =
+                validate_endorser_block(config, context, ledger, 0, &data.get_reference(), &data);
+            if is_permitted {
+                result.unwrap();
+            } else {
+                assert_error!(result, EbError::PlutusV1Witness(_));
+            }
+        }
+    }
+}

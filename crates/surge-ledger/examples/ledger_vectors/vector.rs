@@ -183,7 +183,8 @@ impl Vector {
     fn read_cost_models(&self, directory: &Path) -> Result<CostModels> {
         let document = self.protocol_parameters.read_value(directory)?;
         let mut models = std::collections::BTreeMap::new();
-        for (name, language) in [("plutus_v2", Language::V2), ("plutus_v3", Language::V3)] {
+        for language in Language::ALL {
+            let name = format!("plutus_v{}", language as u8);
             let parameters =
                 Option::<Vec<i64>>::deserialize(&document["plutus_cost_models"][name])?;
             models.extend(

@@ -79,7 +79,7 @@ fn get_plutus_predicates(error: &PlutusError) -> &'static [&'static str] {
     use PlutusError::*;
     match error {
         ScriptFailed(_) | NoScriptFailed => &["ValidationTagMismatch"],
-        MissingRedeemer(_) => &["MissingRedeemers"],
+        MissingRedeemer(_) | ScriptWithoutRedeemer(_) => &["MissingRedeemers"],
         ExtraneousRedeemer(_) => &["ExtraRedeemers"],
         MissingDatum(_) => &["MissingRequiredDatums"],
         InputWithoutDatum(_) => &["UnspendableUTxONoDatumHash"],
@@ -91,6 +91,7 @@ fn get_plutus_predicates(error: &PlutusError) -> &'static [&'static str] {
         UnitsTooLarge { .. } => &["ExUnitsTooBigUTxO"],
         TtlBeyondForecast { .. } => &["OutsideForecast"],
         ByronAddressInContext => &["ByronTxOutInContext"],
+        InlineDatumInContext(_) => &["InlineDatumsNotSupported"],
         CertificateNotInContext => &["CertificateNotSupported"],
         SpentReferenceInput(_) => &["ReferenceInputsNotDisjointFromInputs"],
         NoCollateral => &["NoCollateralInputs"],

@@ -46,7 +46,7 @@ impl PlutusContents {
 }
 
 impl TransactionBuilder {
-    /// Adds a Plutus V2 or V3 script to the witness set.
+    /// Adds a Plutus script to the witness set.
     pub fn add_plutus_script(mut self, language: Language, bytes: &[u8]) -> Self {
         self.plutus.scripts.insert((language, bytes.to_vec()));
         self
@@ -100,9 +100,9 @@ impl TransactionBuilder {
             .iter()
             .map(|script| script.0)
             .chain(referenced);
-        let models = languages.filter_map(|language| {
-            Some((language, redeemers.and(CostModel::get_default(language))?))
-        });
+        let models = languages
+            .filter(|_| redeemers.is_some())
+            .map(|language| (language, CostModel::get_default(language)));
         fields.insert(
             body::SCRIPT_DATA_HASH,
             plutus::compute_script_data_hash(redeemers, datums, models),

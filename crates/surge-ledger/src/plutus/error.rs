@@ -29,11 +29,13 @@ pub enum PlutusError {
     NoScriptFailed,
     #[error("redeemer {0} is missing")]
     MissingRedeemer(RedeemerPointer),
+    #[error("Plutus script {0} is a witness, but the transaction has no redeemer")]
+    ScriptWithoutRedeemer(Hash28),
     #[error("redeemer {0} belongs to no Plutus script")]
     ExtraneousRedeemer(RedeemerPointer),
     #[error("witness datum {0} is missing")]
     MissingDatum(Hash32),
-    #[error("input {0} has no datum, which its Plutus V2 script needs")]
+    #[error("input {0} has no datum, which its Plutus V1 or V2 script needs")]
     InputWithoutDatum(OutputReference),
     #[error("Plutus {0} has no cost model")]
     MissingCostModel(Language),
@@ -43,10 +45,14 @@ pub enum PlutusError {
     TtlBeyondForecast { ttl: Slot, horizon: Slot },
     #[error("a transaction with Plutus scripts cannot spend, reference or create a Byron output")]
     ByronAddressInContext,
+    #[error(
+        "output {0} has an inline datum, so a transaction with a Plutus V1 script cannot spend, reference or create it"
+    )]
+    InlineDatumInContext(OutputReference),
     #[error("output {0} is both an input and a reference input, which Plutus V3 does not permit")]
     SpentReferenceInput(OutputReference),
     #[error(
-        "Plutus V2 cannot see a certificate that both registers and delegates; use two certificates"
+        "Plutus V1 and V2 cannot see a certificate that both registers and delegates; use two certificates"
     )]
     CertificateNotInContext,
     #[error("a transaction with redeemers needs collateral")]

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use surge_crypto::{Hash32, codec};
 use surge_plutus::{Arena, EvaluationError, Program, Value};
 
-use super::context::ContextBuilder;
+use super::context::{ContextBuilder, DataCache};
+use super::invocation::check_inline_datums;
 use super::{Invocation, list_invocations, result_cache};
 use crate::rules::ResolvedTransaction;
 use crate::transaction::decoding::decode_transaction;
@@ -26,6 +27,7 @@ pub fn evaluate_transaction(
     bytes: &Bytes,
     mut resolve_input: impl FnMut(&OutputReference) -> Option<Output>,
     parameters: &LedgerParameters,
+    version: ProtocolVersion,
     schedule: SlotSchedule,
 ) -> Result<Vec<(RedeemerPointer, ExUnits)>, TransactionError> {
     let parameters = parameters.require_execution()?;
@@ -37,7 +39,9 @@ pub fn evaluate_transaction(
             work::compute_input_work(&output, is_spent) + work::compute_context_work(&output);
         parameters.check_work(input_work).map(|()| output)
     })?;
-    let invocations = list_invocations(&resolved, &resolved.hash_reference_scripts())?;
+    let reference_scripts = resolved.hash_reference_scripts();
+    let invocations = list_invocations(&resolved, &reference_scripts, version.rules())?;
+    check_inline_datums(&resolved, &invocations)?;
     let limit = parameters.get_max_units();
     run_scripts(&resolved, &invocations, parameters, schedule, |_, used| {
         ExUnits {
@@ -125,8 +129,7 @@ fn run_scripts(
 ) -> Result<Vec<(RedeemerPointer, ExUnits)>, TransactionError> {
     let arena = Arena::default();
     let (mut programs, mut transaction_infos) = (BTreeMap::new(), BTreeMap::new());
-    // Many inputs may name one witness datum, whose work counts once.
-    let mut datums = BTreeMap::new();
+    let decoded_data = DataCache::default();
     let (mut results, mut used) = (Vec::new(), ExUnits::default());
     for invocation in invocations {
         let Invocation {
@@ -138,15 +141,12 @@ fn run_scripts(
         let builder = ContextBuilder {
             arena: &arena,
             language,
+            decoded_data: &decoded_data,
         };
         let info = get_or_try_insert(transaction_infos.entry(language), || {
             builder.create_transaction_info(resolved, invocations, schedule)
         })?;
-        let decode_datum = |datum: &[u8]| {
-            get_or_try_insert(datums.entry(datum.as_ptr()), || arena.decode_data(datum)).copied()
-        };
-        let datum = invocation.datum.map(decode_datum).transpose()?;
-        let arguments = builder.create_arguments(info, datum, invocation)?;
+        let arguments = builder.create_arguments(info, invocation)?;
         let program = get_or_try_insert(programs.entry(hash), || {
             Program::decode(&arena, language, invocation.script)
         })?;

@@ -9,7 +9,7 @@ use super::redeemer::{Redeemer, decode_redeemers};
 use crate::transaction::body::{self, Body};
 use crate::transaction::witness_set::WitnessSet;
 use crate::{
-    Coin, ExUnits, Language, Output, OutputReference, ProtocolVersion, RedeemerPointer,
+    Coin, ExUnits, Language, Output, OutputReference, ProtocolVersion, RedeemerPointer, Rules,
     StakeAction, TransactionError, UnsupportedFeature, VerifiedTransaction,
 };
 
@@ -97,6 +97,11 @@ impl PlutusFields {
             required_signers: body::read_required_signers(body, version)?,
             certificates,
         })))
+    }
+
+    /// Checks that `rules` permit the language of each witness script.
+    pub fn check_languages(&self, rules: Rules) -> Result<(), UnsupportedFeature> {
+        (self.scripts.values()).try_for_each(|(language, _)| rules.check_language(*language))
     }
 }
 

@@ -9,8 +9,8 @@ use super::{PlutusFields, check_script_data_hash, compute_script_data_hash};
 use crate::rules::ResolvedTransaction;
 use crate::{
     Coin, CostModel, Credential, Datum, EncodedOutput, ExUnits, ExecutionParameters, Language,
-    Output, OutputReference, PlutusError, RedeemerPointer, RedeemerTag, Script, Slot, StakeAction,
-    TransactionError, UnsupportedFeature, VerifiedTransaction, address, value,
+    Output, OutputReference, PlutusError, RedeemerPointer, RedeemerTag, Rules, Script, Slot,
+    StakeAction, TransactionError, VerifiedTransaction, address, value,
 };
 
 /// A part of a transaction that a credential authorizes.
@@ -59,8 +59,7 @@ impl Invocation<'_> {
         &self,
         parameters: &'p ExecutionParameters,
     ) -> Result<&'p CostModel, PlutusError> {
-        parameters
-            .get_cost_model(self.language)
+        (parameters.cost_models.0.get(&self.language))
             .ok_or(PlutusError::MissingCostModel(self.language))
     }
 }
@@ -120,6 +119,7 @@ fn iter_script_purposes<'a>(
 pub(crate) fn list_invocations<'a>(
     resolved: &'a ResolvedTransaction<'_>,
     reference_scripts: &BTreeMap<Hash28, Script<'a>>,
+    rules: Rules,
 ) -> Result<Vec<Invocation<'a>>, TransactionError> {
     let (fields, mut invocations) = (resolved.transaction.plutus(), Vec::new());
     if fields.is_none()
@@ -135,6 +135,7 @@ pub(crate) fn list_invocations<'a>(
         else {
             continue;
         };
+        rules.check_language(language)?;
         let datum = find_datum(fields, purpose, language)?;
         let redeemer = fields
             .and_then(|fields| fields.redeemers.get(&pointer))
@@ -208,9 +209,6 @@ fn find_plutus_script<'a>(
     hash: Hash28,
 ) -> Result<Option<(Language, &'a [u8])>, TransactionError> {
     match reference_scripts.get(&hash) {
-        Some(script) if script.language == Some(Language::V1) => {
-            Err(UnsupportedFeature::PlutusV1.into())
-        }
         Some(script) => Ok(script.language.map(|language| (language, script.bytes))),
         None if transaction.scripts().binary_search(&hash).is_err() => {
             Err(TransactionError::MissingScript(hash))
@@ -241,6 +239,34 @@ fn find_datum<'a>(
         None if language < Language::V3 => Err(PlutusError::InputWithoutDatum(reference)),
         None => Ok(None),
     }
+}
+
+/// Checks that no output has an inline datum if a Plutus V1 script runs. Its context omits reference
+/// inputs and reference scripts, which Conway permits.
+pub(super) fn check_inline_datums(
+    resolved: &ResolvedTransaction<'_>,
+    invocations: &[Invocation<'_>],
+) -> Result<(), PlutusError> {
+    if (invocations.iter()).all(|invocation| invocation.language != Language::V1) {
+        return Ok(());
+    }
+    let check_output = |reference: OutputReference, output: &Output| match output.datum() {
+        Some(Datum::Inline(_)) => Err(PlutusError::InlineDatumInContext(reference)),
+        _ => Ok(()),
+    };
+    let transaction = resolved.transaction;
+    let spent = transaction.body_inputs().iter().zip(&resolved.spent);
+    let referenced = (transaction.extras().reference_inputs.iter()).zip(&resolved.referenced);
+    for (reference, output) in spent.chain(referenced) {
+        check_output(*reference, output)?;
+    }
+    for (output, index) in transaction.iter_body_outputs().zip(0..) {
+        check_output(
+            transaction.id().get_output_reference(index),
+            &output.to_output(),
+        )?;
+    }
+    Ok(())
 }
 
 /// Checks the script data hash, and that the transaction can be shown to its scripts.
@@ -282,7 +308,8 @@ pub(crate) fn check_invocations(
     {
         return Err(PlutusError::SpentReferenceInput(reference).into());
     }
-    if models.contains_key(&Language::V2)
+    check_inline_datums(resolved, invocations)?;
+    if models.keys().any(|language| *language < Language::V3)
         && fields.certificates.iter().any(|actions| actions.len() > 1)
     {
         return Err(PlutusError::CertificateNotInContext.into());

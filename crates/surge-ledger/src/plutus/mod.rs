@@ -1,4 +1,4 @@
-//! Plutus V2 and V3 scripts in transactions, as Conway defines them.
+//! Plutus scripts in transactions, as Conway defines them.
 //!
 //! [`PlutusFields`] holds what decoding finds. With resolved inputs, [`list_invocations`] matches
 //! each script with its redeemer and datum, and [`check_invocations`] completes phase 1.

@@ -90,7 +90,7 @@ impl<'a> ResolvedTransaction<'a> {
         balance::check_balance(self, &created[..body_output_count], flows)?;
         let reference_scripts = self.hash_reference_scripts();
         witnesses::check_witnesses(self, &reference_scripts)?;
-        let invocations = plutus::list_invocations(self, &reference_scripts)?;
+        let invocations = plutus::list_invocations(self, &reference_scripts, version.rules())?;
         witnesses::check_datums(self, &invocations)?;
         if let Some(fields) = transaction.plutus() {
             let execution = parameters.require_execution()?;

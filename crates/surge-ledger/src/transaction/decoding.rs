@@ -5,18 +5,27 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use surge_crypto::{Hash28, Hash32};
 
-use super::witness_set::{KeyWitness, WitnessSet};
+use super::witness_set::{KeyWitness, PLUTUS_V1_SCRIPTS, WitnessSet};
 use super::{Extras, MAX_TRANSACTION_BYTES, NO_EXTRAS, VerifiedTransaction, body, metadata};
 use crate::cbor::{self, Fields};
 use crate::plutus::{self, PlutusFields};
 use crate::script::ScriptContext;
 use crate::{
-    Credential, Datum, Output, ProtocolVersion, StakeAction, TransactionError, TransactionId, value,
+    Credential, Datum, Output, PlutusError, ProtocolVersion, StakeAction, TransactionError,
+    TransactionId, value,
 };
 
 /// Hashes the body of an encoded transaction without validating its contents.
 pub fn compute_transaction_id(bytes: &[u8]) -> Result<TransactionId, TransactionError> {
     Ok(Envelope::split(bytes)?.compute_id())
+}
+
+/// Returns whether an encoded transaction has Plutus V1 witnesses, without validating its contents.
+pub fn has_plutus_v1_witness(bytes: &[u8]) -> bool {
+    Envelope::split(bytes).is_ok_and(|envelope| {
+        Fields::<8>::from_map("witness set", envelope.witness_set)
+            .is_ok_and(|fields| fields.get(PLUTUS_V1_SCRIPTS).is_some())
+    })
 }
 
 /// The four undecoded elements of a transaction.
@@ -78,7 +87,14 @@ pub(crate) fn decode_transaction(
     // With redeemers, the hash also covers the cost models of referenced scripts.
     if witnesses.redeemer_field.is_none() {
         let computed = plutus::compute_script_data_hash(None, witnesses.datum_field, []);
-        plutus::check_script_data_hash(body.decode_optional(body::SCRIPT_DATA_HASH)?, computed)?;
+        let declared = body.decode_optional(body::SCRIPT_DATA_HASH)?;
+        // A hash that covers the cost model of a witness is not the cause.
+        if declared != computed
+            && let Some(hash) = witnesses.plutus_scripts.keys().next()
+        {
+            return Err(PlutusError::ScriptWithoutRedeemer(*hash).into());
+        }
+        plutus::check_script_data_hash(declared, computed)?;
     }
     let stake_actions = Vec::from_iter(
         action_groups

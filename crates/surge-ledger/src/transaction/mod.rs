@@ -14,7 +14,7 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 pub use contents::TransactionContents;
 pub use declaration::{SignatureWitness, TransactionDeclaration};
-pub use decoding::compute_transaction_id;
+pub use decoding::{compute_transaction_id, has_plutus_v1_witness};
 use surge_crypto::{Hash28, Hash32};
 pub use verify::{restore_transaction, verify_transaction, verify_transactions};
 

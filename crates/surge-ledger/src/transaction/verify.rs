@@ -49,7 +49,8 @@ impl VerifiedTransaction {
                 .v1_error
                 .get_or_init(|| decode_transaction(&self.bytes, version).err().map(Box::new)),
         };
-        error.as_deref().cloned().map_or(Ok(()), Err)
+        error.as_deref().cloned().map_or(Ok(()), Err)?;
+        Ok((self.plutus()).map_or(Ok(()), |plutus| plutus.check_languages(version.rules()))?)
     }
 }
 

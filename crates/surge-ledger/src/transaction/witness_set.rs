@@ -14,10 +14,14 @@ use crate::{
 pub const SIGNATURES: usize = 0;
 pub const NATIVE_SCRIPTS: usize = 1;
 pub const BOOTSTRAP_WITNESSES: usize = 2;
-const PLUTUS_V1_SCRIPTS: usize = 3;
+pub const PLUTUS_V1_SCRIPTS: usize = 3;
 pub const DATUMS: usize = 4;
 pub const REDEEMERS: usize = 5;
-pub const PLUTUS_SCRIPT_FIELDS: [(usize, Language); 2] = [(6, Language::V2), (7, Language::V3)];
+pub const PLUTUS_SCRIPT_FIELDS: [(usize, Language); 3] = [
+    (PLUTUS_V1_SCRIPTS, Language::V1),
+    (6, Language::V2),
+    (7, Language::V3),
+];
 
 pub type KeyWitness = (ed25519::PublicKey, ed25519::Signature);
 
@@ -37,9 +41,6 @@ pub struct WitnessSet<'b> {
 impl<'b> WitnessSet<'b> {
     pub fn decode(bytes: &'b [u8], version: ProtocolVersion) -> Result<Self, TransactionError> {
         let fields = Fields::<8>::from_map("witness set", bytes)?;
-        if fields.get(PLUTUS_V1_SCRIPTS).is_some() {
-            return Err(UnsupportedFeature::PlutusV1.into());
-        }
         let mut signatures = fields.read_optional_set(SIGNATURES, decode_key_witness)?;
         let mut signers = Vec::from_iter(signatures.iter().map(|(key, _)| key.hash()));
         for (signature, root) in

@@ -39,6 +39,15 @@ fn ambiguous_encodings_are_rejected_with_their_cause() {
         (verify_parts("", "1700", "a0"), "field 23 is unknown"),
         (verify_parts("", "1280", "a0"), "field 18 is an empty set"),
         (verify_parts("", "09a0", "a0"), "mint field is empty"),
+        (verify_parts("", "", "a10380"), "field 3 is an empty set"),
+        (
+            verify_parts(
+                "",
+                &format!("0b5820{HASH}00000000"),
+                "a103814746010000224981",
+            ),
+            "has no redeemer",
+        ),
         (
             verify_parts("", "", "a10880"),
             "witness set: field 8 is unknown",
@@ -74,10 +83,9 @@ fn ambiguous_encodings_are_rejected_with_their_cause() {
 }
 
 #[test]
-fn plutus_v1_and_governance_are_refused_by_name() {
+fn governance_is_refused_by_name() {
     use UnsupportedFeature::*;
     for (result, feature) in [
-        (verify_parts("", "", "a1038140"), PlutusV1),
         (verify_parts("", "1601", "a0"), Governance),
         (
             verify_parts("", &format!("048183098200581c{HASH}8102"), "a0"),

@@ -13,6 +13,7 @@ macro_rules! assert_error {
 mod decoding;
 mod fixture;
 mod plutus;
+mod plutus_v1;
 mod pool_keys;
 mod properties;
 mod rules;

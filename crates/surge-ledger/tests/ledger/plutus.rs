@@ -6,17 +6,17 @@ use surge_plutus::{Arena, Builtin, EvaluationError, Expression};
 
 use crate::fixture::*;
 
-const UNITS: ExUnits = ExUnits {
+pub const UNITS: ExUnits = ExUnits {
     memory: 100_000,
     steps: 200_000_000,
 };
-const SPEND: RedeemerPointer = RedeemerPointer {
+pub const SPEND: RedeemerPointer = RedeemerPointer {
     tag: RedeemerTag::Spend,
     index: 0,
 };
 
 /// Returns a term that is unit if both `operands` are equal data, and else fails with a trace.
-fn require_equal(operands: [Expression; 2]) -> Expression {
+pub fn require_equal(operands: [Expression; 2]) -> Expression {
     let trace = Expression::call_builtin(
         Builtin::Trace,
         [
@@ -40,7 +40,7 @@ fn require_equal(operands: [Expression; 2]) -> Expression {
     .wrap_in_force()
 }
 
-fn select_field(data: Expression, index: usize) -> Expression {
+pub fn select_field(data: Expression, index: usize) -> Expression {
     let builtins = [
         &[Builtin::UnConstrData, Builtin::SndPair],
         &vec![Builtin::TailList; index][..],
@@ -70,7 +70,7 @@ fn lock_output(chain: &mut Chain, language: Language, term: Expression) -> Trans
         .add_collateral(chain.list_funds()[0].0)
 }
 
-fn get_failure(chain: &Chain, builder: TransactionBuilder) -> ScriptFailure {
+pub fn get_failure(chain: &Chain, builder: TransactionBuilder) -> ScriptFailure {
     match chain.clone().apply(&[&chain.sign(builder, &[])]) {
         Err(TransactionError::Plutus(PlutusError::ScriptFailed(failure))) => *failure,
         other => panic!("expected a script failure, got {other:?}"),
@@ -91,6 +91,7 @@ fn a_validator_needs_its_redeemer_and_exactly_the_evaluated_units() {
         &draft.bytes,
         |reference| chain.state.get_output(reference),
         &chain.parameters,
+        chain.version,
         SLOT_SCHEDULE,
     );
     let units = evaluation.unwrap()[0].1;

@@ -71,7 +71,7 @@ pub struct CostModel {
 }
 
 impl CostModel {
-    /// Reads the `parameters` of Plutus V2 or V3.
+    /// Reads the `parameters` of `language`.
     #[expect(
         clippy::indexing_slicing,
         reason = "`builtin_costs` has one element per builtin"
@@ -83,7 +83,8 @@ impl CostModel {
             builtin_costs: [None; Builtin::COUNT],
         };
         let mut read_builtins = |builtins: &[Builtin], remaining: &mut &[i64]| {
-            for &builtin in builtins {
+            let is_available = |builtin: &&Builtin| builtin.is_available_in(language);
+            for &builtin in builtins.iter().filter(is_available) {
                 let [steps, memory] = formula::get_shapes(builtin, language)
                     .map(|shape| Formula::read(shape, remaining));
                 model.builtin_costs[builtin as usize] = steps
@@ -105,16 +106,18 @@ impl CostModel {
         model
     }
 
-    /// Returns Cardano's model in its protocol version 10. Plutus V1 has none here.
-    pub fn get_default(language: Language) -> Option<&'static Self> {
+    /// Returns Cardano's model in its protocol version 10.
+    pub fn get_default(language: Language) -> &'static Self {
+        static V1: LazyLock<CostModel> =
+            LazyLock::new(|| CostModel::new(Language::V1, &defaults::PLUTUS_V1));
         static V2: LazyLock<CostModel> =
             LazyLock::new(|| CostModel::new(Language::V2, &defaults::PLUTUS_V2));
         static V3: LazyLock<CostModel> =
             LazyLock::new(|| CostModel::new(Language::V3, &defaults::PLUTUS_V3));
         match language {
-            Language::V1 => None,
-            Language::V2 => Some(&V2),
-            Language::V3 => Some(&V3),
+            Language::V1 => &V1,
+            Language::V2 => &V2,
+            Language::V3 => &V3,
         }
     }
 
@@ -128,6 +131,22 @@ fn read_step_costs(costs: &mut [ExUnits], remaining: &mut &[i64]) {
     for cost in costs {
         if let Some(&[steps, memory]) = remaining.split_off(..2) {
             (cost.steps, cost.memory) = (steps.cast_unsigned(), memory.cast_unsigned());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// So the price of a step, which is calibrated on the later languages, also covers Plutus V1.
+    #[test]
+    fn plutus_v1_has_the_costs_of_v2_for_its_builtins() {
+        let [v1, v2] = [Language::V1, Language::V2].map(CostModel::get_default);
+        assert_eq!(v1.step_costs, v2.step_costs);
+        for builtin in (0..).map_while(Builtin::from_repr) {
+            let expected = v2.builtin_costs[builtin as usize].filter(|_| builtin < SerialiseData);
+            assert_eq!(v1.builtin_costs[builtin as usize], expected, "{builtin:?}");
         }
     }
 }

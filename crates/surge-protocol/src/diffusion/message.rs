@@ -80,7 +80,11 @@ pub enum DiffusionMessage {
 impl crate::VersionedMessage for DiffusionMessage {
     fn get_min_version(&self) -> WireVersion {
         match self {
-            Self::Bundle(bundle) if bundle.queue_report().is_some() => WireVersion::V6,
+            Self::Bundle(bundle)
+                if bundle.queue_report().is_some() || bundle.has_plutus_v1_witness() =>
+            {
+                WireVersion::V6
+            }
             _ => WireVersion::V5,
         }
     }

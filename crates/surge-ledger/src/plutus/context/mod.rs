@@ -3,6 +3,9 @@
 mod outputs;
 mod stake;
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use surge_plutus::{Arena, Data};
 
 use super::Invocation;
@@ -16,13 +19,18 @@ use crate::{
 type Node<'a> = &'a Data<'a>;
 type Result<T> = std::result::Result<T, TransactionError>;
 
+/// Datums and redeemers by their encoding. The work of a transaction pays for decoding each once,
+/// however many scripts and languages receive it.
+pub(super) type DataCache<'a> = RefCell<BTreeMap<Box<[u8]>, Node<'a>>>;
+
 #[derive(Clone, Copy)]
-pub(super) struct ContextBuilder<'a> {
+pub(super) struct ContextBuilder<'a, 'c> {
     pub arena: &'a Arena,
     pub language: Language,
+    pub decoded_data: &'c DataCache<'a>,
 }
 
-impl<'a> ContextBuilder<'a> {
+impl<'a> ContextBuilder<'a, '_> {
     /// Creates `TxInfo`, which all scripts of one language share.
     #[expect(
         clippy::expect_used,
@@ -45,20 +53,22 @@ impl<'a> ContextBuilder<'a> {
         let redeemers = invocations.iter().map(|invocation| {
             Ok([
                 self.create_purpose(invocation, None),
-                arena.decode_data(&invocation.redeemer.data)?,
+                self.decode_data(&invocation.redeemer.data)?,
             ])
         });
         let datums = plutus
             .datums
             .iter()
-            .map(|(hash, datum)| Ok([arena.create_bytes(hash), arena.decode_data(datum)?]));
+            .map(|(hash, datum)| Ok([arena.create_bytes(hash), self.decode_data(datum)?]));
         let (fee, minted_coin) = match self.language {
             Language::V3 => (arena.create_integer(transaction.fee()), None),
             _ => (self.create_value(Some(transaction.fee()), &[]), Some(0)),
         };
-        let mut fields = vec![
-            self.create_inputs(transaction.body_inputs(), &resolved.spent)?,
-            self.create_inputs(&extras.reference_inputs, &resolved.referenced)?,
+        let mut fields = vec![self.create_inputs(transaction.body_inputs(), &resolved.spent)?];
+        if self.language >= Language::V2 {
+            fields.push(self.create_inputs(&extras.reference_inputs, &resolved.referenced)?);
+        }
+        fields.extend([
             arena.create_list(outputs.collect::<Result<Vec<_>>>()?),
             fee,
             self.create_value(minted_coin, &extras.mint),
@@ -76,10 +86,14 @@ impl<'a> ContextBuilder<'a> {
                     .iter()
                     .map(|hash| arena.create_bytes(hash)),
             ),
-            arena.create_map(redeemers.collect::<Result<Vec<_>>>()?),
-            arena.create_map(datums.collect::<Result<Vec<_>>>()?),
+        ]);
+        if self.language >= Language::V2 {
+            fields.push(arena.create_map(redeemers.collect::<Result<Vec<_>>>()?));
+        }
+        fields.extend([
+            self.create_associations(datums.collect::<Result<_>>()?),
             self.create_transaction_id(transaction.id()),
-        ];
+        ]);
         if self.language == Language::V3 {
             // Votes, proposals, the treasury amount and the donation.
             fields.extend([
@@ -96,11 +110,14 @@ impl<'a> ContextBuilder<'a> {
     pub fn create_arguments(
         self,
         info: Node<'a>,
-        datum: Option<Node<'a>>,
         invocation: &Invocation<'_>,
     ) -> Result<Vec<Node<'a>>> {
         let arena = self.arena;
-        let redeemer = arena.decode_data(&invocation.redeemer.data)?;
+        let datum = invocation
+            .datum
+            .map(|datum| self.decode_data(datum))
+            .transpose()?;
+        let redeemer = self.decode_data(&invocation.redeemer.data)?;
         Ok(if self.language == Language::V3 {
             let script_info = self.create_purpose(invocation, Some(self.create_option(datum)));
             vec![arena.create_constr(0, [info, redeemer, script_info])]
@@ -180,6 +197,25 @@ impl<'a> ContextBuilder<'a> {
         let id = self.create_transaction_id(reference.transaction_id);
         self.arena
             .create_constr(0, [id, self.arena.create_integer(reference.index)])
+    }
+
+    fn decode_data(self, bytes: &[u8]) -> Result<Node<'a>> {
+        let mut decoded_data = self.decoded_data.borrow_mut();
+        if let Some(data) = decoded_data.get(bytes) {
+            return Ok(data);
+        }
+        let data = self.arena.decode_data(bytes)?;
+        decoded_data.insert(bytes.into(), data);
+        Ok(data)
+    }
+
+    /// Creates a map, or the list of tuples that Plutus V1 has for withdrawals and datums.
+    fn create_associations(self, entries: Vec<[Node<'a>; 2]>) -> Node<'a> {
+        let (arena, entries) = (self.arena, entries.into_iter());
+        match self.language {
+            Language::V1 => arena.create_list(entries.map(|entry| arena.create_constr(0, entry))),
+            _ => arena.create_map(entries),
+        }
     }
 
     fn create_option(self, value: Option<Node<'a>>) -> Node<'a> {

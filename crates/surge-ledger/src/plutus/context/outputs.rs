@@ -1,9 +1,9 @@
 //! Outputs, addresses and values in a script context.
 
 use super::{ContextBuilder, Node, Result};
-use crate::{Coin, Credential, Datum, Output, OutputReference, address, value};
+use crate::{Coin, Credential, Datum, Language, Output, OutputReference, address, value};
 
-impl<'a> ContextBuilder<'a> {
+impl<'a> ContextBuilder<'a, '_> {
     pub(super) fn create_inputs(
         self,
         references: &[OutputReference],
@@ -21,18 +21,27 @@ impl<'a> ContextBuilder<'a> {
 
     pub(super) fn create_output(self, output: &Output) -> Result<Node<'a>> {
         let arena = self.arena;
+        let address = self.create_address(output);
+        let value = self.create_value(Some(output.coin()), output.asset_bytes());
+        if self.language == Language::V1 {
+            // `check_inline_datums` has excluded the other kind of datum.
+            let hash = match output.datum() {
+                Some(Datum::Hash(hash)) => Some(arena.create_bytes(hash)),
+                _ => None,
+            };
+            return Ok(arena.create_constr(0, [address, value, self.create_option(hash)]));
+        }
         let datum = match output.datum() {
             None => arena.create_constr(0, []),
             Some(Datum::Hash(hash)) => arena.create_constr(1, [arena.create_bytes(hash)]),
-            Some(Datum::Inline(datum)) => arena.create_constr(2, [arena.decode_data(datum)?]),
+            Some(Datum::Inline(datum)) => arena.create_constr(2, [self.decode_data(datum)?]),
         };
         let script_hash = self.create_option(
             output
                 .reference_script_hash()
                 .map(|hash| arena.create_bytes(hash)),
         );
-        let value = self.create_value(Some(output.coin()), output.asset_bytes());
-        Ok(arena.create_constr(0, [self.create_address(output), value, datum, script_hash]))
+        Ok(arena.create_constr(0, [address, value, datum, script_hash]))
     }
 
     fn create_address(self, output: &Output) -> Node<'a> {

@@ -4,7 +4,7 @@ use super::{ContextBuilder, Node};
 use crate::plutus::invocation::list_withdrawals;
 use crate::{Coin, Credential, Language, PoolId, StakeAction, VerifiedTransaction};
 
-impl<'a> ContextBuilder<'a> {
+impl<'a> ContextBuilder<'a, '_> {
     /// Creates the form in which certificates and withdrawals name a stake account.
     pub(super) fn create_account(self, credential: Credential) -> Node<'a> {
         match self.language {
@@ -16,7 +16,7 @@ impl<'a> ContextBuilder<'a> {
     pub(super) fn create_withdrawals(self, transaction: &VerifiedTransaction) -> Node<'a> {
         let mut withdrawals = list_withdrawals(transaction);
         if self.language < Language::V3 {
-            // Plutus V2 sorts keys before scripts.
+            // Plutus V1 and V2 sort keys before scripts.
             withdrawals.sort_unstable();
         }
         let create_entry = |(credential, amount)| {
@@ -25,8 +25,7 @@ impl<'a> ContextBuilder<'a> {
                 self.arena.create_integer(amount),
             ]
         };
-        self.arena
-            .create_map(withdrawals.into_iter().map(create_entry))
+        self.create_associations(withdrawals.into_iter().map(create_entry).collect())
     }
 
     /// Creates `DCert`, or the `TxCert` of Plutus V3, from the `actions` of one certificate.

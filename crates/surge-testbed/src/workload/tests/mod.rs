@@ -64,6 +64,7 @@ fn check_and_apply(
             transaction.bytes(),
             |input| batch.get_output(input),
             parameters,
+            surge_ledger::ProtocolVersion::LATEST,
             schedule,
         )
         .unwrap();
