@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use surge_ledger::{TransactionId, VerifiedTransaction};
@@ -14,18 +15,31 @@ use super::pending_feed::PendingSubscriptions;
 use super::types::Latency;
 
 const LATENCY_SAMPLE_COUNT: usize = 50_000;
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The mempool's limits bound its size.
 pub struct PendingTransactions {
     /// Locked only to update it and to take a snapshot.
     view: Mutex<Arc<PendingView>>,
-    /// Changes that arrived while `view` was locked, which the state machine must not wait for.
-    unapplied: Mutex<Vec<PendingChange>>,
+    /// The changes that no reader has needed yet. The state machine's thread only merges them.
+    unapplied: Mutex<Option<PendingChange>>,
     /// Locked only to update it and to take a snapshot.
     output_index: Mutex<PendingOutputIndex>,
     latencies_ms: Mutex<VecDeque<u32>>,
     changes: watch::Sender<()>,
     pub subscriptions: PendingSubscriptions,
+}
+
+/// Keeps updating a view that nobody reads, which would hold an old chain and its outputs in memory.
+pub async fn refresh_view(state: Arc<ApiState>) {
+    loop {
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+        let state = state.clone();
+        let update_view = move || state.pending.update_view(&mut state.pending.view.lock());
+        if tokio::task::spawn_blocking(update_view).await.is_err() {
+            return;
+        }
+    }
 }
 
 impl ApiState {
@@ -74,10 +88,9 @@ impl PendingTransactions {
             .extend((change.inclusion_latencies.iter()).map(|latency| latency.as_millis() as u32));
         let excess_count = samples.len().saturating_sub(LATENCY_SAMPLE_COUNT);
         samples.drain(..excess_count);
-        self.unapplied.lock().push(change);
-        if let Some(mut view) = self.view.try_lock() {
-            self.update_view(&mut view);
-        }
+        let mut unapplied = self.unapplied.lock();
+        *unapplied = (unapplied.take().into_iter().chain([change])).reduce(PendingChange::merge);
+        drop((samples, unapplied));
         self.subscriptions.notify_change();
         self.changes.send_replace(());
     }
@@ -107,10 +120,10 @@ impl PendingTransactions {
     }
 
     fn update_view(&self, view: &mut Arc<PendingView>) {
-        let changes = std::mem::take(&mut *self.unapplied.lock());
-        changes
-            .into_iter()
-            .for_each(|change| Arc::make_mut(view).apply_change(change));
+        let change = self.unapplied.lock().take();
+        if let Some(change) = change {
+            Arc::make_mut(view).apply_change(change);
+        }
     }
 
     /// Returns the time from admission to inclusion of this node's latest transactions.
@@ -129,7 +142,6 @@ impl PendingTransactions {
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
-    use std::time::Duration;
 
     use surge_protocol::BranchView;
 

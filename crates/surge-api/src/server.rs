@@ -33,7 +33,7 @@ use super::ogmios::{self, Caller};
 use super::quota::ClientQuotas;
 use super::submit::{SubmissionFastPath, Submitter};
 use super::websocket::{WebSocketContext, accept_websocket, is_upgrade};
-use super::{ApiConfig, ApiState, history, outputs, pending_feed, routes};
+use super::{ApiConfig, ApiState, history, outputs, pending, pending_feed, routes};
 
 /// Most open connections. One with an unanswered request takes 27 kB.
 const MAX_CONNECTION_COUNT: u64 = 4_096;
@@ -88,6 +88,7 @@ pub async fn serve(
     tasks.spawn(verifier);
     tasks.spawn(history::maintain_history(state.clone()));
     tasks.spawn(outputs::maintain_indexes(state.clone()));
+    tasks.spawn(pending::refresh_view(state.clone()));
     tasks.spawn(pending_feed::serve_subscribers(state.clone()));
     tasks.spawn(log_evictions(state.clone(), connection_limit));
     tasks.spawn(async move {

@@ -532,8 +532,8 @@ impl LocalTransactions {
         &self.index.sizes
     }
 
-    pub fn take_changes(&mut self) -> Vec<TrackedChange> {
-        Vec::from_iter(std::mem::take(&mut self.changes))
+    pub fn take_changes(&mut self) -> BTreeMap<u64, Option<Tracked>> {
+        std::mem::take(&mut self.changes)
     }
 
     /// Tracks a transaction, replacing any entry with its id.

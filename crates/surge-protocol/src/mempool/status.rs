@@ -137,7 +137,7 @@ impl Mempool {
             effects.notify(Notification::PendingChanged(PendingChange {
                 views,
                 tracked,
-                groups,
+                groups: groups.into_iter().collect(),
                 unreadable_spenders: self.stored.unreadable_spenders.clone(),
                 is_complete,
                 inclusion_latencies,

@@ -9,7 +9,7 @@ mod output_index;
 mod query;
 mod resolver;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use foldhash::{HashMap, fast::RandomState};
 use imbl::{GenericHashMap, OrdMap, shared_ptr::DefaultSharedPtr};
@@ -59,8 +59,9 @@ pub(super) type TrackedChange = (u64, Option<Tracked>);
 #[derive(Clone, Debug)]
 pub struct PendingChange {
     pub(super) views: Views,
-    pub(super) tracked: Vec<TrackedChange>,
-    pub(super) groups: Vec<GroupChange>,
+    /// Like [`TrackedChange`] and [`GroupChange`].
+    pub(super) tracked: BTreeMap<u64, Option<Tracked>>,
+    pub(super) groups: BTreeMap<u64, Option<Group>>,
     pub(super) unreadable_spenders: Arc<HashMap<OutputReference, TransactionId>>,
     /// See [`PendingView::is_complete`].
     pub is_complete: bool,
@@ -85,20 +86,28 @@ impl PendingChange {
             tracked: (0..)
                 .zip(admitted.map(|transaction| transaction.map(track)))
                 .collect(),
-            groups: Vec::new(),
+            groups: BTreeMap::new(),
             unreadable_spenders: Arc::default(),
             is_complete: true,
             inclusion_latencies: Vec::new(),
         }
     }
 
+    /// Returns the change that has the effect of this one and then of `later`, with the latencies of
+    /// `later`. A transaction that comes and goes between them then costs the view nothing.
+    pub fn merge(mut self, later: Self) -> Self {
+        self.tracked.extend(later.tracked);
+        self.groups.extend(later.groups);
+        Self {
+            tracked: self.tracked,
+            groups: self.groups,
+            ..later
+        }
+    }
+
     /// Marks the transactions of [`Self::from_admitted`] as suspended.
     pub fn suspend_admitted(mut self) -> Self {
-        for tracked in self
-            .tracked
-            .iter_mut()
-            .filter_map(|(_, tracked)| tracked.as_mut())
-        {
+        for tracked in self.tracked.values_mut().flatten() {
             tracked.visibility = Visibility::Spendable;
         }
         self
@@ -140,7 +149,7 @@ impl PendingView {
 
     pub fn apply_change(&mut self, change: PendingChange) {
         // One change can move an id or an input from one sequence number to another.
-        for (sequence, _) in &change.tracked {
+        for sequence in change.tracked.keys() {
             if let Some(old) = self.tracked.remove(sequence) {
                 self.sequences.remove(&old.transaction.id());
                 self.readers.remove_transaction(&old.transaction);
