@@ -11,7 +11,7 @@ fn check_manifest(input: &[u8]) {
     };
     assert_eq!(manifest.bytes(), input);
     let bundles = vec![FIXTURE.data.bundles[0].clone(); manifest.entries().len()];
-    let (data, anchor) = (EbData { manifest, bundles }, &FIXTURE.blocks[0]);
+    let (data, anchor) = (EbData::from_manifest(manifest, bundles), &FIXTURE.blocks[0]);
     let (config, context) = (&FIXTURE.network.config, anchor.praos.context());
     let reference = data.get_reference();
     if validate_endorser_block(

@@ -34,6 +34,9 @@ const QUEUE_LENGTH: usize = 4_096;
 /// Time for which a submission waits for space in the queue before it is refused.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// Further inputs of one transaction are looked up within the work budget of admission.
+const MAX_CACHED_INPUT_COUNT: usize = 4;
+
 /// A transaction on its way to the state machine.
 #[derive(Debug)]
 pub struct Submission {
@@ -252,7 +255,9 @@ async fn run_verifier(state: Arc<ApiState>, mut queue: mpsc::Receiver<Request>) 
         let task = tokio::task::spawn_blocking(move || {
             let requests = refuse_underpaying(&task_state, requests);
             let encodings = Vec::from_iter(requests.iter().map(|request| request.bytes.clone()));
-            verify_transactions(&encodings).into_iter().zip(requests)
+            let results = verify_transactions(&encodings);
+            cache_inputs(&task_state, results.iter().flatten());
+            results.into_iter().zip(requests)
         });
         let Ok(results) = task.await else {
             return;
@@ -268,6 +273,19 @@ async fn run_verifier(state: Arc<ApiState>, mut queue: mpsc::Receiver<Request>) 
             }
         }
     }
+}
+
+/// Looks up the inputs of `transactions`, which spares the state machine's thread the layers and the disk.
+fn cache_inputs<'a>(
+    state: &ApiState,
+    transactions: impl Iterator<Item = &'a Arc<VerifiedTransaction>>,
+) {
+    let inputs = transactions
+        .flat_map(|transaction| transaction.iter_dependencies().take(MAX_CACHED_INPUT_COUNT));
+    let branch = state.view.borrow().branch.clone();
+    branch
+        .ledger
+        .cache_outputs(&Vec::from_iter(inputs.copied()));
 }
 
 /// Refuses the unknown transactions that pay less than the fee floor, and returns the other `requests`.

@@ -4,10 +4,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use surge_crypto::Hash32;
 use surge_ledger::{
-    Epoch, Lane, LedgerDiff, LedgerState, Slot, TransactionError, TransactionId,
-    VerifiedTransaction, Work, WriteSetError, WriteSetSegment, hash_write_set,
+    BatchRecord, Epoch, Lane, LedgerBatch, LedgerDiff, LedgerState, Slot, TransactionError,
+    TransactionId, VerifiedTransaction, Work, WriteSetError, WriteSetSegment, hash_write_set,
+    parallel,
 };
 
 use crate::format::saturate_size;
@@ -16,6 +18,9 @@ use crate::{
     BundleHash, ChainConfig, EbReference, EpochContext, MAX_MANIFEST_BYTES, Manifest,
     ManifestEntry, Parameters, VerifiedBundle,
 };
+
+/// Hashing this many takes about 2 ms, which pays for waking a thread.
+const MIN_SEGMENTS_PER_THREAD: usize = 8;
 
 /// Why an endorser block is invalid.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -103,6 +108,19 @@ pub struct EbData {
     pub manifest: Manifest,
     /// One bundle per manifest entry.
     pub bundles: Vec<Arc<VerifiedBundle>>,
+    /// Empty, except at the producer.
+    pub selection: SelectionRecord,
+}
+
+/// The batch in which a producer has applied the transactions of its endorser block, all with
+/// checked scripts. The first validation takes it, and then need not apply them again.
+#[derive(Clone, Debug, Default)]
+pub struct SelectionRecord(Arc<Mutex<Option<BatchRecord>>>);
+
+impl From<LedgerBatch> for SelectionRecord {
+    fn from(batch: LedgerBatch) -> Self {
+        Self(Arc::new(Some(batch.into_record()).into()))
+    }
 }
 
 /// Sizes of a subset of an endorser block's bundles.
@@ -117,9 +135,15 @@ impl EbData {
     /// Creates the endorser block of `entries`, given one of `bundles` per entry.
     pub fn new(entries: Vec<ManifestEntry>, bundles: Vec<Arc<VerifiedBundle>>) -> Self {
         let write_set_hashes = hash_segments(&entries, &bundles);
+        Self::from_manifest(Manifest::new(entries, write_set_hashes), bundles)
+    }
+
+    /// Joins `manifest` with one of `bundles` per entry, without checking that they match.
+    pub fn from_manifest(manifest: Manifest, bundles: Vec<Arc<VerifiedBundle>>) -> Self {
         Self {
-            manifest: Manifest::new(entries, write_set_hashes),
+            manifest,
             bundles,
+            selection: SelectionRecord::default(),
         }
     }
 
@@ -180,6 +204,33 @@ impl EbData {
         totals
     }
 
+    /// Returns whether `batch` has taken over the producer's application of exactly these transactions.
+    fn adopt_selection(&self, batch: &mut LedgerBatch) -> bool {
+        self.selection.0.lock().take().is_some_and(|record| {
+            let ids = self.iter_transactions().map(|transaction| transaction.id());
+            ids.eq(record.transaction_ids().iter().copied()) && batch.adopt_record(record)
+        })
+    }
+
+    fn apply_transactions(&self, batch: &mut LedgerBatch) -> Result<(), EbError> {
+        let entries = self.manifest.entries().iter().zip(&self.bundles);
+        let mut groups = entries
+            .map(|(entry, bundle)| entry.select_from(&bundle.transactions).map(AsRef::as_ref));
+        while let Some(group) = groups.next() {
+            let transactions = Vec::from_iter(group);
+            batch.prefetch_transactions(transactions.iter().copied(), groups.clone().flatten());
+            for transaction in transactions {
+                batch
+                    .apply(transaction)
+                    .map_err(|error| EbError::InvalidTransaction {
+                        id: transaction.id(),
+                        error: Box::new(error),
+                    })?;
+            }
+        }
+        Ok(())
+    }
+
     fn check_entries(
         &self,
         config: &ChainConfig,
@@ -235,13 +286,18 @@ impl EbData {
 }
 
 fn hash_segments(entries: &[ManifestEntry], bundles: &[Arc<VerifiedBundle>]) -> Vec<Hash32> {
-    let mut bundles = bundles.iter();
-    let hash_segment = |segment: &[ManifestEntry]| {
-        let entries = segment.iter().zip(&mut bundles);
+    let mut remaining = bundles;
+    let segments = Vec::from_iter(split_segments(entries).map(|segment| {
+        let count = segment.len().min(remaining.len());
+        (segment, remaining.split_off(..count).unwrap_or_default())
+    }));
+    let hash_segment = |(segment, bundles): &(&[ManifestEntry], &[Arc<VerifiedBundle>])| {
+        let entries = segment.iter().zip(*bundles);
         let selected = entries.flat_map(|(entry, bundle)| entry.select_from(&bundle.transactions));
         hash_write_set(selected.map(AsRef::as_ref))
     };
-    split_segments(entries).map(hash_segment).collect()
+    let hash_slice = |slice: &[_]| slice.iter().map(hash_segment).collect();
+    parallel::map_slices(&segments, MIN_SEGMENTS_PER_THREAD, hash_slice).collect()
 }
 
 /// A manifest with the write set of its transactions, which stands in for a certified endorser
@@ -343,16 +399,8 @@ pub(crate) fn apply_endorser_block(
     batch.set_work_limit(context.parameters.get_work_limits().max_eb_ns);
     // Voters check the accounts, in the anchor's state. `ledger` may be a later one.
     batch.assume_zero_withdrawals_checked();
-    for (entry, bundle) in data.manifest.entries().iter().zip(&data.bundles) {
-        batch.prefetch_transactions(entry.select_from(&bundle.transactions).map(AsRef::as_ref));
-        for transaction in entry.select_from(&bundle.transactions) {
-            batch
-                .apply(transaction)
-                .map_err(|error| EbError::InvalidTransaction {
-                    id: transaction.id(),
-                    error: Box::new(error),
-                })?;
-        }
+    if !data.adopt_selection(&mut batch) {
+        data.apply_transactions(&mut batch)?;
     }
     let (ledger, diff) = batch.finish();
     let scope = (*reference, slot, context.epoch);

@@ -93,7 +93,9 @@ pub use checkpoint::{
 };
 pub use committee::{Committee, Seat};
 pub use config::{ChainConfig, ConsensusConstants, LaneConstants};
-pub use endorser_block::{EbData, EbError, EbWriteSet, ValidatedEb, validate_endorser_block};
+pub use endorser_block::{
+    EbData, EbError, EbWriteSet, SelectionRecord, ValidatedEb, validate_endorser_block,
+};
 pub use format::FormatError;
 pub use genesis::{GENESIS_VERSION, Genesis, GenesisError};
 pub use header::{Header, HeaderDraft, HeaderFields, MAX_HEADER_BYTES};

@@ -7,7 +7,7 @@
 //! batch yields a new state and a [`LedgerDiff`], which can be applied to another state without
 //! its transactions.
 //!
-//! The crate has no clock, disk or thread of its own.
+//! The crate has no clock, disk or thread of its own. A driver may lend it threads: see [`parallel`].
 // A panic on a peer's input would stop every node at once.
 #![cfg_attr(
     not(test),
@@ -29,6 +29,7 @@ mod error;
 mod execution_parameters;
 mod genesis;
 mod output;
+pub mod parallel;
 mod parameters;
 mod plutus;
 mod protocol_version;
@@ -63,9 +64,9 @@ pub use stake::{
     PoolKeyRegistration, PoolParameters, PoolStake, PoolStatus, PoolUpdate, Pots, StakeAction,
 };
 pub use state::{
-    AddressDictionary, BatchContext, BloomFilter, CreatedOutput, FilterKey, IndexedSet, Lane,
-    LedgerBatch, LedgerDiff, LedgerState, LedgerSummary, OutputChunk, OutputKey, OutputSet,
-    OutputTable, TransactionIdSet,
+    AddressDictionary, BatchContext, BatchRecord, BloomFilter, CreatedOutput, FilterKey,
+    IndexedSet, Lane, LedgerBatch, LedgerDiff, LedgerState, LedgerSummary, OutputChunk, OutputKey,
+    OutputSet, OutputTable, TransactionIdSet,
 };
 pub use surge_plutus::{CostModel, ExUnits, Language};
 pub use transaction::{

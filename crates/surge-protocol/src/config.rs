@@ -25,6 +25,8 @@ pub struct NodeSettings {
     pub snapshot_threshold: Duration,
     /// Memory from which the capacities of caches are derived. The default grows with the byte budget.
     pub memory_budget_bytes: Option<u64>,
+    /// The cores that the process may use, from which the number of workers follows.
+    pub core_count: usize,
     /// A block that every chain must contain.
     pub trusted_checkpoint: Option<ChainPoint>,
     /// Seed of every random choice. Production drivers draw it from the operating system.
@@ -42,6 +44,7 @@ impl Default for NodeSettings {
             relay_addresses: Vec::new(),
             snapshot_threshold: DEFAULT_SNAPSHOT_THRESHOLD,
             memory_budget_bytes: None,
+            core_count: 4,
             trusted_checkpoint: None,
             random_seed: [0; 32],
         }

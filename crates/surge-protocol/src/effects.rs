@@ -56,7 +56,7 @@ impl Effects {
             limits,
             rng: ChaCha8Rng::from_seed(random_seed),
             readiness: Readiness::default(),
-            jobs: JobScheduler::default(),
+            jobs: JobScheduler::new(limits.base.core_count),
             write_times: VecDeque::new(),
             resume_time: now,
             written_ticket: WriteTicket::default(),

@@ -108,7 +108,7 @@ impl BranchView {
             .fold(base.clone(), |ledger, (_, eb)| ledger.assume_diff(&eb.diff));
         Self {
             endorser_blocks,
-            ledger,
+            ledger: ledger.share_layers(),
         }
     }
 }

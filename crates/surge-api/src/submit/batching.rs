@@ -12,7 +12,7 @@ use tokio::{
 };
 
 /// A larger batch saves little more, so this one never waits.
-const MAX_BATCH_COUNT: usize = 128;
+const MAX_BATCH_COUNT: usize = 1_024;
 
 /// Exists while a submission is unanswered.
 pub type UnansweredToken = Arc<()>;

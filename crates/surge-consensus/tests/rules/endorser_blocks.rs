@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use surge_consensus::*;
-use surge_ledger::{Output, Value, verify_transaction};
+use surge_crypto::codec;
+use surge_ledger::{
+    Lane, LedgerBatch, LedgerState, Output, Value, VerifiedTransaction, verify_transaction,
+};
 
 use crate::*;
 
@@ -277,5 +280,50 @@ fn bundle_with_a_plutus_v1_witness_needs_version_5_even_if_that_is_not_selected(
                 assert_error!(result, EbError::PlutusV1Witness(_));
             }
         }
+    }
+}
+
+#[test]
+fn a_selection_stands_in_only_for_the_same_transactions_on_the_same_state() {
+    let network = create_network();
+    let (block, payment) = (&network.genesis_block, network.create_payment(0));
+    let (context, child) = (block.praos.context(), network.create_child(&payment));
+    let select = |ledger: &LedgerState, slot, transactions: &[&Arc<VerifiedTransaction>]| {
+        let (config, parameters) = (&network.config, &context.parameters);
+        let batch_context = config.create_batch_context(parameters, slot, 0, Lane::Endorser);
+        let mut batch = ledger.begin_batch(&parameters.ledger, batch_context);
+        for transaction in transactions {
+            batch.apply(transaction).unwrap();
+        }
+        batch
+    };
+    let validate = |transactions: &[Arc<VerifiedTransaction>], batch: Option<LedgerBatch>| {
+        let mut data = EbData::clone(&network.create_endorser_block(10, transactions));
+        data.selection = batch.map(Into::into).unwrap_or_default();
+        let diff = validate_data(&network, &data)?.diff.clone();
+        Ok::<_, EbError>((codec::encode(&*diff), diff.work(), diff.consumed_work()))
+    };
+
+    let transactions = [payment.clone(), child.clone()];
+    let mut batch = select(&block.ledger, 10, &[&payment, &child]);
+    assert!(batch.apply(&payment).is_err());
+    let mut other = select(&block.ledger, 10, &[]);
+    other.assume_zero_withdrawals_checked();
+    assert!(other.clone().adopt_record(batch.clone().into_record()));
+    assert!(!other.adopt_record(select(&block.ledger, 11, &[&payment]).into_record()));
+    assert_eq!(
+        validate(&transactions, Some(batch)).unwrap(),
+        validate(&transactions, None).unwrap()
+    );
+
+    let (later_ledger, _) = select(&block.ledger, 10, &[&payment]).finish();
+    for batch in [
+        select(&later_ledger, 10, &[&child]),
+        select(&block.ledger, 10, &[&payment]),
+    ] {
+        assert_error!(
+            validate(&transactions[1..], Some(batch)),
+            EbError::InvalidTransaction { .. }
+        );
     }
 }

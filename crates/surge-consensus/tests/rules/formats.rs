@@ -168,10 +168,7 @@ fn a_mutated_manifest_is_invalid_or_selects_the_same_transactions() {
     } = create_samples();
     for manifest in generate_mutations(data.manifest.bytes()).flat_map(Manifest::from_bytes) {
         assert_ne!(manifest.hash(), data.manifest.hash());
-        let mutated = EbData {
-            manifest,
-            bundles: data.bundles.clone(),
-        };
+        let mutated = EbData::from_manifest(manifest, data.bundles.clone());
         let result = validate_endorser_block(
             &network.config,
             block.praos.context(),

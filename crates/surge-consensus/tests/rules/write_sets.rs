@@ -100,10 +100,7 @@ fn wrong_write_set_hashes_invalidate_an_endorser_block() {
         assert_error!(
             apply_data(
                 &network,
-                &EbData {
-                    manifest,
-                    bundles: data.bundles.clone()
-                }
+                &EbData::from_manifest(manifest, data.bundles.clone())
             ),
             EbError::WriteSetHashes
         );

@@ -5,14 +5,15 @@ use std::fmt;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use surge_crypto::LatticeHash;
 
-use super::utxo::UtxoView;
-use super::{LedgerDiff, LedgerState};
+use super::shared_view::SharedView;
+use super::{CreatedOutput, LedgerDiff, LedgerState};
 use crate::rules::{self, ResolvedTransaction};
 use crate::stake::{StakeEnvironment, StakeFlows, StakeState};
 use crate::{
     Epoch, LedgerParameters, Output, OutputReference, ProtocolVersion, Slot, SlotSchedule,
-    TransactionError, VerifiedTransaction, Work, plutus, work,
+    TransactionError, TransactionId, VerifiedTransaction, Work, plutus, work,
 };
 
 /// The kind of block that carries a transaction.
@@ -38,9 +39,11 @@ pub struct BatchContext {
 pub struct LedgerBatch {
     /// The starting state, with the batch's stake actions applied.
     state: LedgerState,
-    pub(super) view: UtxoView,
+    pub(super) view: Arc<SharedView>,
     /// Results of lookups in `view`, which never changes.
     pub(super) prefetched_outputs: HashMap<OutputReference, Option<Output>>,
+    /// How many of those were looked up ahead, and no group has reached yet.
+    pub(super) remaining_window_length: usize,
     diff: LedgerDiff,
     parameters: LedgerParameters,
     context: BatchContext,
@@ -49,6 +52,23 @@ pub struct LedgerBatch {
     consumed_work: Cell<Work>,
     runs_scripts: bool,
     checks_zero_withdrawals: bool,
+}
+
+/// The transactions that a [`LedgerBatch`] has applied, with everything on which their validity depends.
+#[derive(Debug)]
+pub struct BatchRecord {
+    base_hash: Arc<LatticeHash>,
+    diff: LedgerDiff,
+    parameters: LedgerParameters,
+    context: BatchContext,
+    applied_work: Work,
+}
+
+impl BatchRecord {
+    /// In order of application.
+    pub fn transaction_ids(&self) -> &[TransactionId] {
+        self.diff.transaction_ids()
+    }
 }
 
 /// What a valid transaction does to a batch.
@@ -64,8 +84,9 @@ impl LedgerState {
     pub fn begin_batch(&self, parameters: &LedgerParameters, context: BatchContext) -> LedgerBatch {
         LedgerBatch {
             state: self.clone(),
-            view: self.utxo.get_view(),
+            view: self.utxo.get_shared_view(),
             prefetched_outputs: HashMap::default(),
+            remaining_window_length: 0,
             diff: LedgerDiff::default(),
             parameters: parameters.clone(),
             context,
@@ -90,6 +111,7 @@ impl LedgerState {
 impl LedgerBatch {
     /// Checks `transaction`, with its Plutus scripts, and applies it. On error the batch is unchanged.
     pub fn apply(&mut self, transaction: &VerifiedTransaction) -> Result<(), TransactionError> {
+        let previous_work = self.consumed_work();
         let Evaluation { spent, stake, work } =
             self.evaluate_transaction(transaction, self.runs_scripts, |reference| {
                 self.get_output(reference)
@@ -99,6 +121,8 @@ impl LedgerBatch {
             self.diff.has_stake_actions = true;
         }
         self.diff.push(transaction.into(), spent);
+        let consumed_work = self.consumed_work().saturating_sub(previous_work);
+        self.diff.consumed_work = self.diff.consumed_work.saturating_add(consumed_work);
         self.applied_work = self.applied_work.saturating_add(work);
         Ok(())
     }
@@ -169,9 +193,10 @@ impl LedgerBatch {
 
     /// Returns the output at `reference` if it is unspent after the transactions applied so far.
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        match self.prefetched_outputs.get(reference) {
-            Some(output) if self.diff.get_effect(reference).is_none() => output.clone(),
-            _ => self.view.get_output_after(&self.diff, reference),
+        match self.diff.get_effect(reference) {
+            Some(effect) => effect.map(CreatedOutput::to_output),
+            None => (self.prefetched_outputs.get(reference).cloned())
+                .unwrap_or_else(|| self.view.get_output(reference)),
         }
     }
 
@@ -180,9 +205,36 @@ impl LedgerBatch {
         self.diff.transaction_ids()
     }
 
+    /// Ends the batch without hashing it, so that [`Self::adopt_record`] can continue it.
+    pub fn into_record(self) -> BatchRecord {
+        BatchRecord {
+            base_hash: self.state.utxo_hash,
+            diff: self.diff,
+            parameters: self.parameters,
+            context: self.context,
+            applied_work: self.applied_work,
+        }
+    }
+
+    /// Has the effect of applying the transactions of `record` to this empty endorser-lane batch,
+    /// without the scripts that its batch assumed. If that could have had another result, it changes
+    /// nothing and returns false.
+    pub fn adopt_record(&mut self, record: BatchRecord) -> bool {
+        let is_equivalent = record.context == self.context
+            && record.parameters == self.parameters
+            && record.base_hash == self.state.utxo_hash
+            && record.applied_work <= self.work_limit
+            && self.context.lane == Lane::Endorser
+            && !self.checks_zero_withdrawals
+            && self.transaction_ids().is_empty();
+        if is_equivalent {
+            (self.diff, self.applied_work) = (record.diff, record.applied_work);
+        }
+        is_equivalent
+    }
+
     /// Hashes the net change and returns the new state with its diff.
     pub fn finish(mut self) -> (LedgerState, Arc<LedgerDiff>) {
-        self.diff.consumed_work = self.consumed_work();
         self.diff.work = Some(self.applied_work);
         self.state.finish_diff(self.diff, self.context.lane)
     }

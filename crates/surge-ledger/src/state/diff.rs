@@ -1,7 +1,7 @@
 //! The change that a sequence of transactions makes to the UTxO set.
 
 use std::collections::BTreeMap;
-use std::mem;
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use minicbor::{Decode, Encode};
@@ -13,7 +13,10 @@ use super::indexed_set::{IndexedSet, release_capacity};
 use super::output_key::{KeyIndex, OutputKey};
 use super::output_list::get_range;
 use crate::write_set::TransactionWrites;
-use crate::{Coin, Credential, Output, OutputReference, TransactionId, Work};
+use crate::{Coin, Credential, Output, OutputReference, TransactionId, Work, parallel};
+
+/// Hashing this many takes about 2 ms, which pays for waking a thread.
+const MIN_TRANSACTIONS_PER_THREAD: usize = 1_024;
 
 /// Transaction ids in ledger order.
 pub type TransactionIdSet = IndexedSet<TransactionId>;
@@ -111,7 +114,7 @@ impl LedgerDiff {
         self.work
     }
 
-    /// The [`crate::LedgerBatch::consumed_work`] of the batch that made the diff, or 0.
+    /// The part of [`crate::LedgerBatch::consumed_work`] that applied these transactions, or 0.
     pub fn consumed_work(&self) -> Work {
         self.consumed_work
     }
@@ -195,7 +198,8 @@ impl LedgerDiff {
     /// Returns a filter of every reference on which this sealed diff has an effect.
     pub(super) fn get_filter(&self) -> &BloomFilter {
         self.filter.get_or_init(|| {
-            let mut filter = BloomFilter::new(self.count_updates());
+            // A lookup probes over a hundred layers, so each has half the usual density.
+            let mut filter = BloomFilter::new(self.count_updates().saturating_mul(2));
             filter.extend(
                 self.iter_updates()
                     .map(|(reference, _)| FilterKey::new(&reference)),
@@ -263,16 +267,12 @@ impl LedgerDiff {
 
     /// Computes the totals of the net change and releases spare capacity.
     pub(super) fn seal(&mut self) {
-        let mut totals = OutputTotals::default();
-        for (reference, output) in self.inputs.iter().zip(mem::take(&mut self.spent_outputs)) {
-            if self.find_output_index(reference).is_none() {
-                totals.remove(reference, &output);
-            }
-        }
-        for (reference, output) in self.created() {
-            totals.insert(&reference, &output.to_output());
-        }
-        self.totals = totals;
+        let transaction_count = self.transaction_ids.len();
+        let parts = parallel::map_ranges(transaction_count, MIN_TRANSACTIONS_PER_THREAD, |range| {
+            self.compute_totals(range)
+        });
+        self.totals = (parts.into_iter().reduce(OutputTotals::merge)).unwrap_or_default();
+        self.spent_outputs = Vec::new();
         // Otherwise the first lookup would build it, which may be on the state machine's thread.
         self.get_filter();
         self.transaction_ids.shrink_to_fit();
@@ -282,21 +282,45 @@ impl LedgerDiff {
         release_capacity(&mut self.spender_indexes);
     }
 
+    /// Returns what the transactions at `indexes` contribute to the net change.
+    fn compute_totals(&self, indexes: Range<usize>) -> OutputTotals {
+        let mut totals = OutputTotals::default();
+        let [start, end] = [indexes.start, indexes.end]
+            .map(|bound| (self.spender_indexes).partition_point(|&index| (index as usize) < bound));
+        let spent = self.inputs.iter().zip(&self.spent_outputs);
+        for (reference, output) in spent.take(end).skip(start) {
+            if self.find_output_index(reference).is_none() {
+                totals.remove(reference, output);
+            }
+        }
+        for (_, reference, output) in self.iter_outputs_at(indexes) {
+            if !self.inputs.contains(&reference) {
+                totals.insert(&reference, &output.to_output());
+            }
+        }
+        totals
+    }
+
     /// Every output, even if the diff spends it, after the index of its transaction.
     pub fn iter_outputs(
         &self,
     ) -> impl Iterator<Item = (usize, OutputReference, CreatedOutput<'_>)> {
-        self.transaction_ids
-            .iter()
-            .enumerate()
-            .flat_map(|(index, id)| {
-                let indexes = get_range(&self.output_ends, index);
-                id.enumerate_outputs_from(
-                    self.get_first_output_index(id),
-                    indexes.map(|index| self.outputs.get(index)),
-                )
-                .map(move |(reference, output)| (index, reference, output))
-            })
+        self.iter_outputs_at(0..self.transaction_ids.len())
+    }
+
+    fn iter_outputs_at(
+        &self,
+        transaction_indexes: Range<usize>,
+    ) -> impl Iterator<Item = (usize, OutputReference, CreatedOutput<'_>)> {
+        let ids = self.transaction_ids.iter().skip(transaction_indexes.start);
+        transaction_indexes.zip(ids).flat_map(|(index, id)| {
+            let indexes = get_range(&self.output_ends, index);
+            id.enumerate_outputs_from(
+                self.get_first_output_index(id),
+                indexes.map(|index| self.outputs.get(index)),
+            )
+            .map(move |(reference, output)| (index, reference, output))
+        })
     }
 
     fn find_output_index(&self, reference: &OutputReference) -> Option<usize> {
@@ -336,12 +360,24 @@ impl OutputTotals {
         self.add_stake(output, output.coin().cast_signed().wrapping_neg());
     }
 
-    /// The supply fits in `i64`, so only corrupt stored outputs wrap, and those fail the hash check.
+    fn merge(mut self, other: Self) -> Self {
+        self.hash.add(&other.hash);
+        for (credential, delta) in other.stake {
+            self.add_delta(credential, delta);
+        }
+        self
+    }
+
     fn add_stake(&mut self, output: &Output, delta: i64) {
         if let Some(credential) = output.stake_credential() {
-            let stake = self.stake.entry(credential).or_default();
-            *stake = stake.wrapping_add(delta);
+            self.add_delta(credential, delta);
         }
+    }
+
+    /// The supply fits in `i64`, so only corrupt stored outputs wrap, and those fail the hash check.
+    fn add_delta(&mut self, credential: Credential, delta: i64) {
+        let stake = self.stake.entry(credential).or_default();
+        *stake = stake.wrapping_add(delta);
     }
 }
 

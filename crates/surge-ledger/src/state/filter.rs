@@ -41,6 +41,10 @@ impl FilterKey {
         }
     }
 
+    pub(super) fn position(self) -> u64 {
+        self.position
+    }
+
     fn get_word_index(self, word_count: usize) -> usize {
         ((self.position * word_count as u64) >> 32) as usize
     }

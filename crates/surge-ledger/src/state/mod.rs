@@ -13,6 +13,7 @@ mod output_key;
 mod output_list;
 mod output_map;
 mod prefetch;
+mod shared_view;
 mod summary;
 mod table;
 mod utxo;
@@ -20,7 +21,7 @@ mod utxo;
 use std::fmt;
 use std::sync::Arc;
 
-pub use batch::{BatchContext, Lane, LedgerBatch};
+pub use batch::{BatchContext, BatchRecord, Lane, LedgerBatch};
 pub use chunk::OutputChunk;
 pub use compressed_outputs::CreatedOutput;
 pub use dictionary::AddressDictionary;
@@ -95,12 +96,12 @@ impl LedgerState {
 
     /// Returns the output at `reference` if it is unspent.
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        self.utxo.get_view().get_output(reference)
+        self.utxo.get_shared_view().get_output(reference)
     }
 
     /// Returns a faster [`Self::get_output`] for many lookups, which collects the layers only once.
     pub fn create_output_lookup(&self) -> impl Fn(&OutputReference) -> Option<Output> + use<> {
-        let view = self.utxo.get_view();
+        let view = self.utxo.get_shared_view();
         move |reference| view.get_output(reference)
     }
 

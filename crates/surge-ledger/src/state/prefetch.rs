@@ -7,21 +7,25 @@ use std::hint::black_box;
 use std::iter;
 
 use super::LedgerBatch;
-use crate::{EncodedOutput, VerifiedTransaction};
+use crate::{EncodedOutput, OutputReference, VerifiedTransaction, parallel};
 
 const CACHE_LINE_BYTES: usize = 64;
+/// Bounds on the inputs that are looked up ahead. A long window reads each layer's filter once for
+/// many inputs, but is wasted if the batch ends early, so it grows with the batch.
+const MIN_WINDOW_LENGTH: usize = 1_024;
+const MAX_WINDOW_LENGTH: usize = 16_384;
+const WINDOW_GROWTH_FACTOR: usize = 4;
+/// This many take about 2 ms, which pays for waking a thread.
+const MIN_LOOKUPS_PER_THREAD: usize = 1_024;
 
 impl LedgerBatch {
     /// Speeds up the checks of `transactions` until the next call, and changes no result. A group
-    /// should have some tens of transactions, such as those of one bundle.
-    #[expect(
-        clippy::arithmetic_side_effects,
-        clippy::indexing_slicing,
-        reason = "every input has just been inserted, and the transactions are in memory"
-    )]
+    /// should have some tens of transactions, such as those of one bundle. `upcoming` has those that
+    /// are likely to follow, in order.
     pub fn prefetch_transactions<'a>(
         &mut self,
         transactions: impl Iterator<Item = &'a VerifiedTransaction>,
+        upcoming: impl Iterator<Item = &'a VerifiedTransaction>,
     ) {
         let transactions = Vec::from_iter(transactions);
         for transaction in &transactions {
@@ -31,26 +35,52 @@ impl LedgerBatch {
                 transaction.inputs().first().copied(),
             ));
         }
-        let dependencies = transactions
-            .iter()
-            .flat_map(|transaction| transaction.iter_dependencies());
-        let references = Vec::from_iter(dependencies.copied());
-        let outputs = self.view.get_outputs(&references);
-        self.prefetched_outputs.clear();
-        self.prefetched_outputs
-            .extend(iter::zip(references, outputs));
+        let dependencies = (transactions.iter()).flat_map(|next| next.iter_dependencies());
+        self.look_up_inputs(dependencies.copied().collect(), upcoming);
 
-        // The check of a transaction in conflict ends before it reads anything else.
-        let has_inputs = |transaction: &&VerifiedTransaction| {
-            (transaction.inputs().iter()).all(|input| self.prefetched_outputs[input].is_some())
-        };
-        let resolved = Vec::from_iter(transactions.into_iter().filter(has_inputs));
-        let mut outputs = Vec::with_capacity(2 * resolved.len());
-        for transaction in resolved {
-            black_box(transaction.signers().first().copied());
-            outputs.extend(transaction.encoded_outputs());
+        let mut outputs = Vec::with_capacity(transactions.len().saturating_mul(4));
+        for transaction in transactions {
+            let spent = (transaction.inputs().iter())
+                .map_while(|input| self.prefetched_outputs.get(input)?.as_ref());
+            let previous_count = outputs.len();
+            outputs.extend(spent.map(EncodedOutput::from));
+            // The check of a transaction in conflict ends before it reads anything else.
+            if outputs.len().saturating_sub(previous_count) == transaction.inputs().len() {
+                black_box(transaction.signers().first().copied());
+                outputs.extend(transaction.encoded_outputs());
+            }
         }
         outputs.into_iter().for_each(prefetch_output);
+    }
+
+    /// Looks up those of `references` that the current window lacks, or else starts the next window.
+    fn look_up_inputs<'a>(
+        &mut self,
+        mut references: Vec<OutputReference>,
+        upcoming: impl Iterator<Item = &'a VerifiedTransaction>,
+    ) {
+        let is_window_open = self.remaining_window_length > 0;
+        self.remaining_window_length =
+            (self.remaining_window_length).saturating_sub(references.len());
+        if is_window_open {
+            references.retain(|reference| !self.prefetched_outputs.contains_key(reference));
+        } else {
+            let max_length = (self.transaction_ids().len())
+                .saturating_mul(WINDOW_GROWTH_FACTOR)
+                .clamp(MIN_WINDOW_LENGTH, MAX_WINDOW_LENGTH);
+            let window = upcoming.flat_map(VerifiedTransaction::iter_dependencies);
+            let group_length = references.len();
+            references.extend(window.take(max_length));
+            self.remaining_window_length = references.len().saturating_sub(group_length);
+            self.prefetched_outputs.clear();
+        }
+        if !references.is_empty() {
+            let view = &self.view;
+            let outputs = parallel::map_slices(&references, MIN_LOOKUPS_PER_THREAD, |slice| {
+                view.get_outputs(slice)
+            });
+            (self.prefetched_outputs).extend(iter::zip(references.iter().copied(), outputs));
+        }
     }
 }
 

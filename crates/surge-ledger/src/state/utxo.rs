@@ -4,7 +4,7 @@
 mod tests;
 
 use std::iter;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use super::filter::FilterKey;
 use super::flat::FlatUtxo;
 use super::output_map::sort_updates;
+use super::shared_view::SharedView;
 use super::{CreatedOutput, LedgerDiff};
 use crate::{Coin, Credential, Output, OutputReference, TransactionId};
 
@@ -36,6 +37,8 @@ pub(super) struct UtxoSet {
     representation: RwLock<Representation>,
     /// Makes concurrent callers of [`Self::flatten`] share one result.
     flatten_lock: Mutex<()>,
+    /// Present in a result of [`Self::share_view`].
+    shared_view: Option<OnceLock<Arc<SharedView>>>,
 }
 
 impl UtxoSet {
@@ -47,7 +50,23 @@ impl UtxoSet {
         Arc::new(Self {
             representation: RwLock::new(representation),
             flatten_lock: Mutex::default(),
+            shared_view: None,
         })
+    }
+
+    /// Returns an equal set whose first [`Self::get_shared_view`] serves all later ones.
+    pub fn share_view(&self) -> Arc<Self> {
+        Arc::new(Self {
+            representation: self.representation.read().clone().into(),
+            flatten_lock: Mutex::default(),
+            shared_view: Some(OnceLock::new()),
+        })
+    }
+
+    pub fn get_shared_view(&self) -> Arc<SharedView> {
+        let create_view = || Arc::new(self.get_view().into());
+        (self.shared_view.as_ref())
+            .map_or_else(create_view, |view| view.get_or_init(create_view).clone())
     }
 
     /// Returns the set after `diff`.
@@ -178,12 +197,14 @@ impl UtxoView {
         reason = "`keys` and `effects` have one element per reference"
     )]
     pub fn get_outputs(&self, references: &[OutputReference]) -> Vec<Option<Output>> {
-        let keys = Vec::from_iter(references.iter().map(FilterKey::new));
+        let mut keys = Vec::from_iter(references.iter().map(FilterKey::new).zip(0usize..));
+        // Each filter is then read in ascending order, which the processor prefetches.
+        keys.sort_unstable_by_key(|(key, _)| key.position());
         let mut matches = Vec::with_capacity(references.len());
         for diff in &self.diffs {
             let filter = diff.get_filter();
-            for (index, key) in keys.iter().enumerate() {
-                if filter.may_contain(*key) {
+            for &(key, index) in &keys {
+                if filter.may_contain(key) {
                     matches.push((diff, index));
                 }
             }

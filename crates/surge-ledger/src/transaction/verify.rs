@@ -1,5 +1,6 @@
 //! Turns bytes into verified transactions.
 
+use std::iter;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,20 +11,25 @@ use super::witness_set::KeyWitness;
 use super::{NO_EXTRAS, VerifiedTransaction};
 use crate::{ProtocolVersion, TransactionError};
 
+/// After a batch has failed, its transactions are tried again in groups of this many.
+const RETRY_BATCH_COUNT: usize = 32;
+
 /// Decodes each transaction and checks its stateless rules and signatures. All signatures are
-/// verified in one batch; if that fails, each is verified alone to attribute the failure.
+/// verified in one batch. If that fails, smaller batches and then single checks attribute the failure.
 pub fn verify_transactions(
     transactions: &[Bytes],
 ) -> Vec<Result<Arc<VerifiedTransaction>, TransactionError>> {
     let candidates: Vec<_> = transactions.iter().map(Candidate::decode).collect();
-    let signatures = candidates
-        .iter()
-        .flatten()
-        .flat_map(Candidate::iter_signatures);
-    let is_batch_valid = ed25519::verify_batch(signatures).is_ok();
-    candidates
-        .into_iter()
-        .map(|candidate| candidate?.verify(is_batch_valid))
+    let are_valid = |group: &[Result<Candidate, TransactionError>]| {
+        ed25519::verify_batch(group.iter().flatten().flat_map(Candidate::iter_signatures)).is_ok()
+    };
+    let (is_batch_valid, may_retry) =
+        (are_valid(&candidates), candidates.len() > RETRY_BATCH_COUNT);
+    let verdicts = Vec::from_iter(candidates.chunks(RETRY_BATCH_COUNT).flat_map(|group| {
+        iter::repeat_n(is_batch_valid || may_retry && are_valid(group), group.len())
+    }));
+    iter::zip(candidates, verdicts)
+        .map(|(candidate, is_verified)| candidate?.verify(is_verified))
         .collect()
 }
 

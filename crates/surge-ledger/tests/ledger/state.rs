@@ -159,8 +159,95 @@ fn prefetching_changes_no_verdict() {
         )
     });
     let mut batch = chain.begin_batch(Lane::Endorser);
-    batch.prefetch_transactions(cases.iter().map(|(transaction, _)| &**transaction));
+    let mut transactions = cases.iter().map(|(transaction, _)| &**transaction);
+    batch.prefetch_transactions(transactions.next().into_iter(), transactions);
     for (transaction, is_valid) in &cases {
         assert_eq!(batch.apply(transaction).is_ok(), *is_valid);
+    }
+}
+
+#[test]
+fn a_large_batch_has_one_result_for_every_thread_count() {
+    const FUND_COUNT: u16 = 1_700;
+    let mut genesis = create_genesis();
+    let fund =
+        |seed| GenesisOutput::new(get_address(seed), Value::from_coin(FUND_COIN), FUND_COUNT);
+    genesis.outputs = vec![fund(None), fund(Some(7))];
+    let chain = Chain {
+        state: LedgerState::from_genesis(&genesis).unwrap(),
+        ..Chain::new()
+    };
+    let payments = (chain.list_funds().iter())
+        .map(|fund| chain.sign(spend_output(fund), &[]))
+        .collect::<Vec<_>>();
+    let children = (payments.iter().step_by(9))
+        .map(|parent| chain.sign(spend_output(&parent.outputs[0]), &[]));
+    let built = payments.iter().cloned().chain(children);
+    let transactions =
+        Vec::from_iter(built.map(|built| restore_transaction(&built.bytes).unwrap()));
+    let apply_transactions = |thread_count: Option<usize>| {
+        let create_pool = |count| {
+            rayon::ThreadPoolBuilder::new()
+                .num_threads(count)
+                .build()
+                .unwrap()
+                .into()
+        };
+        parallel::set_thread_pool(thread_count.map(create_pool));
+        let mut batch = chain.begin_batch(Lane::Endorser);
+        let mut groups = transactions
+            .chunks(30)
+            .map(|group| group.iter().map(AsRef::as_ref));
+        while let Some(mut group) = groups.next() {
+            if thread_count.is_some() {
+                batch.prefetch_transactions(group.clone(), groups.clone().flatten());
+            }
+            group.try_for_each(|next| batch.apply(next)).unwrap();
+        }
+        let (state, diff) = batch.finish();
+        (state.state_hash(), codec::encode(&*diff))
+    };
+    let expected = apply_transactions(None);
+    for thread_count in [1, 2, 3] {
+        assert!(
+            apply_transactions(Some(thread_count)) == expected,
+            "{thread_count} threads"
+        );
+    }
+}
+
+#[test]
+fn cached_outputs_are_those_of_their_own_state() {
+    let mut chain = Chain::new();
+    let fund = chain.list_funds().remove(0);
+    let payment = chain.sign(spend_output(&fund), &[]);
+    let references = [fund.0, payment.outputs[0].0];
+    let read_outputs = |state: &LedgerState| references.map(|input| state.get_output(&input));
+    let earlier = chain.state.share_layers();
+    earlier.cache_outputs(&references);
+    chain.state = earlier.clone();
+    chain.apply(&[&payment]).unwrap();
+    assert_eq!(read_outputs(&earlier), [Some(fund.1), None]);
+    for state in [chain.state.share_layers(), chain.state] {
+        assert_eq!(
+            read_outputs(&state),
+            [None, Some(payment.outputs[0].1.clone())]
+        );
+    }
+}
+
+#[test]
+fn one_forged_signature_in_a_large_batch_fails_only_its_transaction() {
+    let chain = Chain::new();
+    let payment = chain.sign(chain.begin_transaction(), &[]).bytes;
+    let mut forged = payment.to_vec();
+    forged[payment.len() - 20] ^= 1;
+    for forged_index in [0, 31, 32, 69] {
+        let mut encodings = vec![payment.clone(); 70];
+        encodings[forged_index] = forged.clone().into();
+        let results = verify_transactions(&encodings).into_iter().enumerate();
+        let failures = results.filter_map(|(index, result)| Some((index, result.err()?)));
+        let expected = TransactionError::InvalidSignature(get_credential(WALLET).hash());
+        assert_eq!(Vec::from_iter(failures), [(forged_index, expected)]);
     }
 }

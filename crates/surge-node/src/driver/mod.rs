@@ -195,6 +195,7 @@ struct Instance {
     signature_log: SignatureLog,
     socket: PeerSocket,
     transport: Transport,
+    core_count: usize,
 }
 
 impl Instance {
@@ -298,7 +299,7 @@ impl Instance {
             local_address.is_ipv4(),
             Instant::now(),
         );
-        let clock = MonotonicClock::start();
+        let (clock, core_count) = (MonotonicClock::start(), settings.core_count);
         let node = Node::new(
             chain.clone(),
             settings,
@@ -317,6 +318,7 @@ impl Instance {
             signature_log,
             socket,
             transport,
+            core_count,
         })
     }
 
@@ -324,7 +326,7 @@ impl Instance {
         let shared = &*self.shared;
         let result = thread::scope(|scope| {
             let run_event_loop = || -> io::Result<_> {
-                let workers = workers::spawn_workers(shared, scope)?;
+                let workers = workers::spawn_workers(shared, scope, self.core_count)?;
                 let (disk, requests) = mpsc::channel();
                 let disk_thread = name_thread("disk")
                     .spawn_scoped(scope, move || shared.run_disk_writer(&requests))?;

@@ -25,6 +25,7 @@ pub fn build_settings(node_config: &NodeConfig, addresses: ConfiguredAddresses) 
         memory_budget_bytes: node_config
             .memory_budget_mb
             .map(|megabytes| u64::from(megabytes) * 1_000_000),
+        core_count: std::thread::available_parallelism().map_or(1, usize::from),
         random_seed: rand::random(),
     }
 }

@@ -2,28 +2,58 @@
 
 use std::{
     io,
-    sync::mpsc::{self, Receiver, Sender},
+    sync::{
+        Arc,
+        mpsc::{self, Receiver, Sender},
+    },
     thread::Scope,
 };
 
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use surge_ledger::parallel;
 use surge_protocol::{Event, Job, JobContext, JobPriority, WorkerPool};
 
 use super::{Input, Shared, name_thread, quota_pacer::QuotaPacer};
 
-/// Returns a channel to each of [`WorkerPool::WORKERS`]. A worker ends when its channel is dropped.
+/// More threads do not shorten one EB's validation, of which a third is serial.
+const MAX_HELPER_COUNT: usize = 8;
+
+/// Returns a channel to each of [`WorkerPool::list_workers`]. A worker ends when its channel is dropped.
 pub fn spawn_workers<'scope>(
     shared: &'scope Shared,
     scope: &'scope Scope<'scope, '_>,
+    core_count: usize,
 ) -> io::Result<Vec<Sender<Job>>> {
+    let helpers = spawn_helpers(core_count)?;
     let spawn_worker = |pool: WorkerPool| {
         let (sender, jobs) = mpsc::channel();
+        // A block must not queue behind an EB at the helpers.
+        let helpers = helpers.clone().filter(|_| pool == WorkerPool::Ledger);
         name_thread(&format!("{pool}-worker")).spawn_scoped(scope, move || {
             surge_storage::lower_thread_priority(pool.get_nice_value());
+            parallel::set_thread_pool(helpers);
             run_jobs(shared, jobs);
         })?;
         Ok(sender)
     };
-    WorkerPool::WORKERS.into_iter().map(spawn_worker).collect()
+    let pools = WorkerPool::list_workers(core_count);
+    pools.into_iter().map(spawn_worker).collect()
+}
+
+/// Returns the threads among which a ledger worker divides a large EB. One core remains for the rest.
+fn spawn_helpers(core_count: usize) -> io::Result<Option<Arc<ThreadPool>>> {
+    let thread_count = core_count.saturating_sub(1).min(MAX_HELPER_COUNT);
+    if thread_count < 2 {
+        return Ok(None);
+    }
+    let pool = ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .thread_name(|_| "ledger-helper".into())
+        .start_handler(|_| {
+            surge_storage::lower_thread_priority(WorkerPool::Ledger.get_nice_value())
+        })
+        .build();
+    Ok(Some(pool.map_err(io::Error::other)?.into()))
 }
 
 fn run_jobs(shared: &Shared, jobs: Receiver<Job>) {

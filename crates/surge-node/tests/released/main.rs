@@ -155,7 +155,7 @@ impl ReleasedNode {
         });
         let results = verify_bundles(&self.chain, &Vec::from_iter(bundles));
         let bundles = results.into_iter().map(Result::unwrap).collect();
-        EbInput::Data(Arc::new(EbData { manifest, bundles }))
+        EbInput::Data(Arc::new(EbData::from_manifest(manifest, bundles)))
     }
 }
 

@@ -82,7 +82,7 @@ pub struct Job {
     pub cost: Duration,
     /// Jobs with equal keys have equal results on every node, so the simulator runs one of them.
     pub key: Option<Hash32>,
-    /// Once the job has started: its index in [`WorkerPool::WORKERS`], and its time in the queue.
+    /// Once the job has started: its index in [`WorkerPool::list_workers`], and its time in the queue.
     pub worker: usize,
     pub wait: Duration,
     /// Whether its worker should pause between such jobs, because they would exhaust a CPU quota.

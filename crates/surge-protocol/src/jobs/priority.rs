@@ -2,6 +2,9 @@
 
 use crate::Priority;
 
+/// These verify about 500,000 payments a second.
+const MAX_BULK_WORKER_COUNT: usize = 8;
+
 /// Highest first. The order follows the link's [`Priority`].
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::VariantArray,
@@ -70,15 +73,16 @@ pub enum WorkerPool {
 }
 
 impl WorkerPool {
-    /// The pool of each thread that a driver runs. A pool with long jobs has two, even on one core.
-    pub const WORKERS: [Self; 6] = [
-        Self::Block,
-        Self::Vote,
-        Self::Ledger,
-        Self::Ledger,
-        Self::Bulk,
-        Self::Bulk,
-    ];
+    /// Returns the pool of each thread that a driver runs on `core_count` cores. A pool with long jobs
+    /// has two, even on one core. EBs depend on each other, so further cores help within one ledger job.
+    pub fn list_workers(core_count: usize) -> Vec<Self> {
+        let mut workers = vec![Self::Block, Self::Vote, Self::Ledger, Self::Ledger];
+        workers.extend(vec![
+            Self::Bulk;
+            (core_count / 2).clamp(2, MAX_BULK_WORKER_COUNT)
+        ]);
+        workers
+    }
 
     /// That of the API's threads. They outrank bulk jobs, because a late answer causes retries.
     pub const API_NICE_VALUE: i32 = 10;

@@ -3,16 +3,20 @@
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use strum::VariantArray;
 use surge_consensus::Timestamp;
 
-use super::{Job, JobId, JobPriority, WorkerPool};
+use super::{Job, JobId, JobPriority, WorkerPool, cost};
 use crate::{Metric, metric::list_metrics};
 
-/// Jobs are merged up to this cost: about a hundred signatures. A larger batch saves little more.
+/// Jobs are merged up to this cost: about a hundred signatures.
 pub(crate) const MAX_BATCH_COST: Duration = Duration::from_millis(5);
+/// Under a high load, a signature batch grows to the arrivals of this many ticks.
+const TICKS_PER_SIGNATURE_BATCH: u32 = 2;
+/// A signature costs half as much in a batch of this size as in one of a hundred.
+const MAX_SIGNATURE_BATCH_COST: Duration = cost::VERIFY_TRANSACTION.saturating_mul(1_024);
 /// A priority or a source with this much delay or queued work takes no optional work.
 pub(crate) const MAX_BACKLOG: Duration = Duration::from_secs(2);
 
@@ -58,11 +62,14 @@ pub struct JobScheduler {
     /// By [`JobPriority`].
     queues: [JobQueue; JobPriority::VARIANTS.len()],
     locations: BTreeMap<JobId, JobPriority>,
-    workers: [Option<RunningJob>; WorkerPool::WORKERS.len()],
+    workers: Vec<(WorkerPool, Option<RunningJob>)>,
     last_id: JobId,
     /// Later verifications wait for the next tick or a full batch.
     last_released_id: JobId,
     unreleased_cost: Duration,
+    /// The cost of the verifications that have arrived since the last tick, and its mean per tick.
+    tick_verification_cost: Duration,
+    mean_verification_cost: Duration,
     /// The work by which higher priorities have overtaken each priority of the bulk pool.
     overtaking_work: [Duration; JobPriority::VARIANTS.len()],
     /// Whether a job may have become able to start.
@@ -77,13 +84,22 @@ pub struct JobScheduler {
 }
 
 impl JobScheduler {
+    pub fn new(core_count: usize) -> Self {
+        let pools = WorkerPool::list_workers(core_count).into_iter();
+        Self {
+            workers: pools.map(|pool| (pool, None)).collect(),
+            ..Self::default()
+        }
+    }
+
     pub fn add_job(&mut self, now: Timestamp, mut job: Job) -> JobId {
         self.last_id.0 += 1;
         job.spawn_time = now;
         if job.is_verification() {
             self.unreleased_cost += job.cost;
+            self.tick_verification_cost += job.cost;
         }
-        if self.unreleased_cost >= MAX_BATCH_COST {
+        if self.unreleased_cost >= self.get_signature_batch_cost() {
             self.release_verifications();
         }
         self.insert_job(self.last_id, job);
@@ -91,7 +107,20 @@ impl JobScheduler {
     }
 
     /// Lets the bundles that have arrived since the last tick start, as one signature batch.
-    pub fn release_verifications(&mut self) {
+    pub fn handle_tick(&mut self) {
+        let cost = mem::take(&mut self.tick_verification_cost);
+        self.mean_verification_cost = (self.mean_verification_cost * 15 + cost) / 16;
+        self.release_verifications();
+    }
+
+    /// Returns the cost of a full signature batch. A slow CPU gets no longer jobs than it has otherwise.
+    fn get_signature_batch_cost(&self) -> Duration {
+        let max_cost = MAX_SIGNATURE_BATCH_COST.div_f64(self.get_slowdown());
+        let cost = self.mean_verification_cost * TICKS_PER_SIGNATURE_BATCH;
+        cost.min(max_cost).max(MAX_BATCH_COST)
+    }
+
+    fn release_verifications(&mut self) {
         (self.last_released_id, self.unreleased_cost) = (self.last_id, Duration::ZERO);
         self.is_dirty = true;
     }
@@ -121,16 +150,21 @@ impl JobScheduler {
             return None;
         }
         let mut free_workers =
-            (0..self.workers.len()).filter(|&index| self.workers[index].is_none());
-        let assignment = free_workers
-            .find_map(|worker| Some((worker, self.select_job(WorkerPool::WORKERS[worker])?)));
+            (self.workers.iter().enumerate()).filter(|(_, (_, job))| job.is_none());
+        let assignment =
+            free_workers.find_map(|(worker, (pool, _))| Some((worker, self.select_job(*pool)?)));
         let Some((worker, first_id)) = assignment else {
             self.is_dirty = false;
             return None;
         };
-        // Two workers must not exceed the burst that a CPU quota permits.
-        let max_cost = MAX_BATCH_COST / if self.is_cpu_scarce() { 2 } else { 1 };
-        let ids = self.queues[self.locations[&first_id] as usize].list_batch(first_id, max_cost);
+        let queue = &self.queues[self.locations[&first_id] as usize];
+        let max_cost = match queue.jobs[&first_id].is_verification() {
+            // Two workers must not exceed the burst that a CPU quota permits.
+            _ if self.is_cpu_scarce() => MAX_BATCH_COST / 2,
+            true => self.get_signature_batch_cost(),
+            false => MAX_BATCH_COST,
+        };
+        let ids = queue.list_batch(first_id, max_cost);
         let jobs = ids.into_iter().filter_map(|id| self.remove_job(id));
         let mut job = jobs.reduce(Job::merge)?;
         (job.worker, job.wait) = (worker, now.duration_since(job.spawn_time));
@@ -138,7 +172,7 @@ impl JobScheduler {
             && job.is_verification()
             && job.priority.get_pool() == WorkerPool::Bulk;
         self.record_overtaking(&job);
-        self.workers[worker] = Some(RunningJob {
+        self.workers[worker].1 = Some(RunningJob {
             priority: job.priority,
             cost: job.cost,
             start_time: now,
@@ -148,7 +182,7 @@ impl JobScheduler {
     }
 
     pub fn finish_job(&mut self, now: Timestamp, worker: usize) {
-        let Some(job) = self.workers[worker].take() else {
+        let Some(job) = self.workers[worker].1.take() else {
             return;
         };
         self.is_dirty = true;
@@ -226,10 +260,9 @@ impl JobScheduler {
             .iter()
             .filter(|&&priority| self.find_next_job(priority).is_some());
         let stall_starts = waiting_priorities.filter_map(|priority| {
-            let workers = self.workers.iter().zip(WorkerPool::WORKERS);
-            workers
-                .filter(|(_, pool)| *pool == priority.get_pool())
-                .try_fold(Timestamp::default(), |time, (job, _)| {
+            (self.workers.iter())
+                .filter(|(pool, _)| *pool == priority.get_pool())
+                .try_fold(Timestamp::default(), |time, (_, job)| {
                     Some(time.max(job.as_ref()?.start_time))
                 })
         });

@@ -60,6 +60,7 @@ pub struct BaseQuantities {
     pub link_bytes_per_s: u64,
     /// Memory of the whole process apart from the UTxO set. Each cache takes a share of it.
     pub memory_budget_bytes: u64,
+    pub core_count: usize,
 }
 
 impl BaseQuantities {
@@ -80,6 +81,7 @@ impl BaseQuantities {
             budget_rate_bytes_s: parameters.budget_rate_bytes_s,
             link_bytes_per_s: settings.link_bytes_per_s,
             memory_budget_bytes: settings.memory_budget_bytes.unwrap_or(default_memory_bytes),
+            core_count: settings.core_count,
         }
     }
 

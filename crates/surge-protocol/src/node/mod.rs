@@ -378,7 +378,7 @@ impl StateMachine for Node {
         match event {
             Event::Tick { uplink_queue_bytes } => {
                 effects.uplink_queue_bytes = uplink_queue_bytes;
-                effects.jobs.release_verifications();
+                effects.jobs.handle_tick();
                 self.handle_tick();
             }
             Event::PeerConnected { peer, info } => {

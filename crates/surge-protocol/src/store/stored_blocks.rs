@@ -50,5 +50,5 @@ fn read_endorser_block(store: &dyn Store, hash: EbHash) -> ReadResult<Option<EbI
     let bundles: Option<Vec<_>> = (manifest.entries().iter())
         .map(|entry| restore_bundle(store, entry.bundle))
         .collect::<ReadResult<_>>()?;
-    Ok(bundles.map(|bundles| EbInput::Data(Arc::new(EbData { manifest, bundles }))))
+    Ok(bundles.map(|bundles| EbInput::Data(Arc::new(EbData::from_manifest(manifest, bundles)))))
 }

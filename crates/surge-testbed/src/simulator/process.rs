@@ -81,9 +81,9 @@ impl Process {
                 disk: cpu.add_thread(0),
                 store: cpu.add_thread(17),
                 api: cpu.add_thread(WorkerPool::API_NICE_VALUE),
-                workers: WorkerPool::WORKERS
+                workers: (WorkerPool::list_workers(core_count as usize).into_iter())
                     .map(|pool| cpu.add_thread(pool.get_nice_value()))
-                    .into(),
+                    .collect(),
             },
             cpu,
             sync_time: Duration::ZERO,
@@ -143,6 +143,7 @@ impl Process {
 impl Host<'_> {
     pub(super) fn start_process(&mut self) {
         let (plan, config) = (self.world.plan, &self.world.config);
+        let core_count = self.world.get_core_count(self.now, self.index);
         let settings = NodeSettings {
             link_bytes_per_s: (plan.scenario.network.get_link_mbit_s(self.index) * 125_000.0)
                 as u64,
@@ -161,6 +162,7 @@ impl Host<'_> {
                 .map(get_address)
                 .collect(),
             memory_budget_bytes: None,
+            core_count: core_count as usize,
             trusted_checkpoint: None,
             snapshot_threshold: std::time::Duration::from_secs(
                 plan.scenario.network.snapshot_threshold_s,
@@ -178,7 +180,6 @@ impl Host<'_> {
         );
         let faults = plan.list_wrapper_faults(self.index);
         let machine = faulty::wrap_node(node, config.clone(), keys.clone(), faults);
-        let core_count = self.world.get_core_count(self.now, self.index);
         self.process = Some(Box::new(Process::new(self.now, core_count, machine)));
         self.observations.push((self.now, Observation::Started));
     }

@@ -90,10 +90,7 @@ impl Collection {
         let bundles = entries
             .filter_map(|entry| self.found.get(&entry.bundle).cloned())
             .collect();
-        EbData {
-            manifest: self.manifest.clone(),
-            bundles,
-        }
+        EbData::from_manifest(self.manifest.clone(), bundles)
     }
 }
 
@@ -321,10 +318,13 @@ impl Downloader {
         else {
             return;
         };
-        let data = Arc::new(collection.build_data());
+        let mut data = collection.build_data();
+        if let Some((_, selection)) = self.own_selection.take_if(|(hash, _)| *hash == eb.hash) {
+            data.selection = selection;
+        }
         let status = match data.get_reference() {
             actual if actual == *eb => EbStatus::Complete {
-                data,
+                data: data.into(),
                 ticket: self.writer.flush(effects),
             },
             actual => {

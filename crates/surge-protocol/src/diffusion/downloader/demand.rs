@@ -147,6 +147,7 @@ impl Downloader {
             self.cache
                 .reference_bundle(effects.now, verified.bundle.hash());
         }
+        self.own_selection = Some((data.manifest.hash(), data.selection.clone()));
         let expiry_slot = self.get_manifest_expiry_slot(slot);
         let entry = self.chunks.insert_own_object(
             effects.now,

@@ -13,7 +13,8 @@ use std::{
 
 use indexmap::IndexMap;
 use surge_consensus::{
-    BlockBody, BlockHash, Bundle, BundleHash, ChainConfig, EbReference, Timestamp,
+    BlockBody, BlockHash, Bundle, BundleHash, ChainConfig, EbHash, EbReference, SelectionRecord,
+    Timestamp,
 };
 
 pub(super) use self::assembly::create_disk_check_job;
@@ -43,6 +44,8 @@ pub(super) struct Downloader {
     assemblies: IndexMap<EbReference, Assembly>,
     /// Size of the bundles that wait for this node's downlink or workers.
     pub backlog_bytes: u64,
+    /// That of this node's newest EB, until its assembly is complete.
+    own_selection: Option<(EbHash, SelectionRecord)>,
     speculation_allowance: SpeculationAllowance,
     /// Until this time, certified EBs are fetched as write sets.
     pub catch_up_deadline: Timestamp,
@@ -63,6 +66,7 @@ impl Downloader {
             bodies: Vec::new(),
             assemblies: IndexMap::new(),
             backlog_bytes: 0,
+            own_selection: None,
             speculation_allowance: SpeculationAllowance::new(link_bytes_per_s),
             catch_up_deadline: Timestamp::default(),
             refusing_peers: PeerSet::default(),

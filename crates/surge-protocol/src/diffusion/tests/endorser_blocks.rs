@@ -260,10 +260,10 @@ fn hundred_ebs_without_data_do_not_delay_unreferenced_bundles() {
         .map(|_| create_endorser_block(&mut network, 2, 15))
         .collect();
     for data in &withheld {
-        network.nodes[0].publish_endorser_block(&Arc::new(EbData {
-            manifest: data.manifest.clone(),
-            bundles: Vec::new(),
-        }));
+        network.nodes[0].publish_endorser_block(&Arc::new(EbData::from_manifest(
+            data.manifest.clone(),
+            Vec::new(),
+        )));
     }
     for node in &mut network.nodes {
         node.set_demand(create_demand(

@@ -32,7 +32,7 @@ fn count_names(names: &[&str], name: &str) -> usize {
 
 #[test]
 fn blocks_votes_and_ebs_start_while_bulk_jobs_wait() {
-    let mut scheduler = JobScheduler::default();
+    let mut scheduler = JobScheduler::new(4);
     for _ in 0..300 {
         scheduler.add_job(START, create_job("bulk", Unreferenced, 10));
     }
@@ -61,7 +61,7 @@ fn blocks_votes_and_ebs_start_while_bulk_jobs_wait() {
 
 #[test]
 fn only_a_queued_job_can_be_promoted_or_cancelled() {
-    let mut scheduler = JobScheduler::default();
+    let mut scheduler = JobScheduler::new(4);
     let [started, cancelled, unchanged, promoted] =
         ["started", "cancelled", "unchanged", "promoted"]
             .map(|name| scheduler.add_job(START, create_job(name, Unreferenced, 10)));
@@ -79,7 +79,7 @@ fn only_a_queued_job_can_be_promoted_or_cancelled() {
 
 #[test]
 fn scripts_and_history_keep_a_share_under_a_backlog() {
-    let mut scheduler = JobScheduler::default();
+    let mut scheduler = JobScheduler::new(4);
     for (name, priority) in [
         ("bundle", Unreferenced),
         ("script", Script),
@@ -97,7 +97,7 @@ fn scripts_and_history_keep_a_share_under_a_backlog() {
 
 #[test]
 fn a_shortage_needs_slow_jobs_that_wait_and_outlasts_the_wait() {
-    let (mut scheduler, mut now) = (JobScheduler::default(), START);
+    let (mut scheduler, mut now) = (JobScheduler::new(4), START);
     for (run_time_ms, bundle_wait_ms, elapsed_s, expected) in [
         (20, 5_000, 1, false),
         (200, 300, 1, false),
@@ -122,7 +122,7 @@ fn a_shortage_needs_slow_jobs_that_wait_and_outlasts_the_wait() {
 
 #[test]
 fn short_jobs_between_long_ones_barely_change_the_slowdown() {
-    let mut scheduler = JobScheduler::default();
+    let mut scheduler = JobScheduler::new(4);
     for (cost_ms, run_time_ms) in [(200, 200), (1, 30), (1, 30), (1, 30)] {
         scheduler.add_job(START, create_job("validate", Uncertified, cost_ms));
         let worker = scheduler.start_job(START).unwrap().worker;
@@ -133,7 +133,7 @@ fn short_jobs_between_long_ones_barely_change_the_slowdown() {
 
 #[test]
 fn slowdown_follows_the_measured_speed_and_ignores_one_suspension() {
-    let mut scheduler = JobScheduler::default();
+    let mut scheduler = JobScheduler::new(4);
     let mut measure_slowdown = |job_count, run_time_ms| {
         for _ in 0..job_count {
             scheduler.add_job(START, create_job("validate", Uncertified, 20));
@@ -163,7 +163,7 @@ fn bundles_of_one_tick_share_a_bounded_batch_that_reports_each() {
     });
     let create_job =
         |bundle: &Bundle| Job::verify_bundle(network.config.clone(), bundle.clone(), Unreferenced);
-    let mut scheduler = JobScheduler::default();
+    let mut scheduler = JobScheduler::new(4);
     for bundle in [&empty, &valid, &valid, &valid, &valid, &valid] {
         assert!(scheduler.start_job(START).is_none());
         scheduler.add_job(START, create_job(bundle));
@@ -179,6 +179,40 @@ fn bundles_of_one_tick_share_a_bounded_batch_that_reports_each() {
 
     scheduler.add_job(START, create_job(&valid));
     assert!(scheduler.start_job(START).is_none());
-    scheduler.release_verifications();
+    scheduler.handle_tick();
     assert!(scheduler.start_job(START).is_some());
+}
+
+#[test]
+fn signature_batches_grow_with_the_load_up_to_a_bound() {
+    let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |_| {});
+    let payments = vec![network.create_payment(0).bytes().clone(); 31];
+    let bundle = Bundle::sign(&network.config, &network.wallet_key, 0, false, payments);
+    for (bundles_per_tick, expected_count) in [(1, 1), (12, 12), (100, 32)] {
+        let (mut scheduler, mut max_count) = (JobScheduler::new(4), 0);
+        for _ in 0..40 {
+            for _ in 0..bundles_per_tick {
+                let job = Job::verify_bundle(network.config.clone(), bundle.clone(), Unreferenced);
+                scheduler.add_job(START, job);
+            }
+            scheduler.handle_tick();
+            while let Some(job) = scheduler.start_job(START) {
+                scheduler.finish_job(START, job.worker);
+                max_count = job.split().count().max(max_count);
+            }
+        }
+        assert_eq!(max_count, expected_count);
+    }
+}
+
+#[test]
+fn more_cores_run_more_bulk_jobs_at_once() {
+    for (core_count, expected_count) in [(1, 2), (4, 2), (8, 4), (64, 8)] {
+        let mut scheduler = JobScheduler::new(core_count);
+        for _ in 0..10 {
+            scheduler.add_job(START, Job::new("job", Unreferenced, MAX_BATCH_COST, |_| ()));
+        }
+        let jobs = iter::from_fn(|| scheduler.start_job(START));
+        assert_eq!(jobs.count(), expected_count);
+    }
 }

@@ -219,7 +219,12 @@ impl BundlePool {
             begin_batch(config, context, &views.branch.ledger, slot, Lane::Ranking)
         });
         let min_ttl = config.get_min_eb_ttl(&context.parameters, slot);
-        for (index, transaction) in iter_masked(&entry.bundle.clone().transactions, mask) {
+        let bundle = entry.bundle.clone();
+        if released_index.is_none() {
+            let transactions = iter_masked(&bundle.transactions, mask);
+            batch.prefetch_transactions(transactions.map(|(_, next)| &**next), std::iter::empty());
+        }
+        for (index, transaction) in iter_masked(&bundle.transactions, mask) {
             if transaction.ttl().is_some_and(|ttl| ttl < min_ttl) {
                 entry.ranking_only |= 1 << index;
             }

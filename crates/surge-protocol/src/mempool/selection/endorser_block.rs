@@ -385,6 +385,9 @@ impl ManifestBuilder<'_> {
                 )
             })
             .unzip();
-        (!entries.is_empty()).then(|| EbData::new(entries, bundles))
+        (!entries.is_empty()).then(|| EbData {
+            selection: self.selector.batch.into(),
+            ..EbData::new(entries, bundles)
+        })
     }
 }

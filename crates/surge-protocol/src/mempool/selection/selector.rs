@@ -135,12 +135,15 @@ impl<'a> Selector<'a> {
     }
 
     pub fn prefetch_candidate(&mut self, candidate_index: usize) {
-        let bundle = &self.candidates[candidate_index].bundle;
+        let (candidates, masks) = (self.candidates, &self.ready_masks);
         let unavailable = &self.unavailable;
-        let transactions = iter_masked(&bundle.transactions, self.ready_masks[candidate_index])
-            .map(|(_, transaction)| &**transaction)
-            .filter(|transaction| find_unavailable(unavailable, transaction).is_none());
-        self.batch.prefetch_transactions(transactions);
+        let iter_ready = |index: usize| {
+            iter_masked(&candidates[index].bundle.transactions, masks[index])
+                .map(|(_, transaction)| &**transaction)
+                .filter(|transaction| find_unavailable(unavailable, transaction).is_none())
+        };
+        let upcoming = (candidate_index + 1..candidates.len()).flat_map(iter_ready);
+        (self.batch).prefetch_transactions(iter_ready(candidate_index), upcoming);
     }
 
     /// Ranks `transaction` with the fee for its reference scripts, which [`Summary::new`] cannot know.
