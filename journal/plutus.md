@@ -38,6 +38,20 @@ script needs the larger count. On a busy machine the slowest builtins then took 
 steps and an empty loop 0.8, against a price of 2. Variables 4,000 bindings away took 5.2, so they
 joined the second meter. Decoding took up to 56 ns per byte, against a first guess of 30.
 
+The benchmark has the allocator's defaults, but a node turns off huge pages and returns freed memory at once. A budget can write 32 MB,
+so each such run then faults in all its pages. Nanoseconds per 1,000 steps, one run each on a busy host, against the price of 2:
+
+| Slowest operands of | Defaults | `MIMALLOC_ALLOW_THP=0 MIMALLOC_PURGE_DELAY=0` |
+|---|---:|---:|
+| An empty loop | 0.7 | 1.1 |
+| `xorByteString` | 1.1 | 3.4 |
+| `appendByteString` | 1.4 | 4.4 |
+| `addInteger` | 1.9 | 6.0 |
+| `multiplyInteger` | 2.3 | 7.2 |
+
+This is open. A higher price per word would make a verdict depend on the protocol version, while a pool assumes that a checked script
+stays valid. An arena that each worker reuses would change no verdict. It would hold at least 32 MB per worker, and large integers would have to move into it.
+
 ## Where scripts run
 
 A result stored in the shared transaction object would make selection depend on what other simulated
