@@ -360,6 +360,11 @@ fn vote_and_finality_messages_match_the_schema() {
                 subject,
                 certificate: certificate.clone(),
             },
+            VoteMessage::RoutedVotes {
+                subject,
+                votes: vec![vote],
+                tree_index: Some(2),
+            },
         ],
         Message::from,
     );

@@ -47,7 +47,7 @@ use crate::{
     BranchView, ChainView, Effects, Message, Notification, PeerId,
     diffusion::{Diffusion, EbDemand},
     limits::EndorsementLimits,
-    votes::Route,
+    votes::Flood,
 };
 
 /// How often branches are recomputed without an event, to notice deadlines.
@@ -62,7 +62,8 @@ pub(crate) enum EndorsementEvent {
         committee: Arc<Committee>,
         voting_ends: Timestamp,
         expires: Timestamp,
-        route: Route,
+        flood: Flood,
+        voting_starts: Timestamp,
     },
     /// A validation has finished, whatever its verdict, or was cancelled.
     ValidationEnded,
@@ -329,12 +330,13 @@ impl Endorsement {
         };
         let voting_ends = entry.get_quorum_deadline();
         let committee = entry.anchor.context.committee.clone();
-        let route = Route {
-            upstream: source,
-            ends: entry.get_route_end(&self.limits),
+        let flood = Flood {
+            source,
+            parent_hash: entry.anchor.header.parent_hash,
         };
         self.events.push_back(EndorsementEvent::Announced {
-            route,
+            flood,
+            voting_starts: entry.time + entry.wait_rule.get_max_age(),
             id,
             committee,
             voting_ends,

@@ -224,13 +224,14 @@ impl Node {
                 committee,
                 voting_ends,
                 expires,
-                route,
+                flood,
+                voting_starts,
             } => {
                 self.health.progress.record_announcement(effects.now);
                 let subject = VoteSubject::EndorserBlock(id);
                 self.votes
                     .open_subject(effects, subject, committee, voting_ends, expires);
-                self.votes.set_route(&subject, route);
+                self.votes.set_route(&subject, flood, voting_starts);
             }
             EndorsementEvent::Equivocated(id) => {
                 (self.votes).end_voting(effects.now, &VoteSubject::EndorserBlock(id))

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use surge_consensus::{Bitmap, Certificate, CertificateError, PoolKeys, Timestamp, Vote};
 
-use super::VoteMessage;
 use super::jobs::SubjectContext;
 use super::peer_set::PeerSet;
+use super::spreading::{SPREAD_PEER_COUNT, SpreadPolicy, get_spread_timeout};
 use super::tally::Tally;
-use crate::{Effects, JobId, PeerId, Priority};
+use super::trees::Upstreams;
+use super::{MAX_VOTES_PER_MESSAGE, VoteMessage};
+use crate::{Effects, JobId, PeerId, Priority, WireVersion};
 
-/// Minimum time between two requests. It also limits the rate of verification batches.
+/// Minimum time between two requests.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Time between vote requests until the node learns that a vote exists.
@@ -20,14 +22,18 @@ const IDLE_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// After voting ends, the time between certificate requests doubles up to this value.
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
 
-/// One hop toward a producer. Each node passes verified votes to the peer that first sent it a header or
-/// announcement, so they climb a tree of shortest paths, and only its root verifies them all.
-#[derive(Clone, Copy, Debug)]
-pub struct Route {
-    /// `None` at the root.
-    pub upstream: Option<PeerId>,
-    /// From this time on, the node polls all its peers, because a faulty one can drop a subtree.
-    pub ends: Timestamp,
+/// Most announcements without votes were bypassed or are spam. Their certificate requests are
+/// repeated at this interval in total, whatever their number.
+const SHARED_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The pool's durable vote, which reaches more peers the longer the subject lacks a certificate.
+#[derive(Debug)]
+struct OwnVote {
+    vote: Vote,
+    /// When it is spread to [`SPREAD_PEER_COUNT`] peers. `None` once that has happened.
+    spread_time: Option<Timestamp>,
+    /// The peers that have been sent it as [`VoteMessage::OwnVote`].
+    recipients: Vec<PeerId>,
 }
 
 /// The state of an open subject that has no certificate yet.
@@ -39,16 +45,19 @@ pub(super) struct Collector {
     tally: Option<Tally>,
     /// The first certificate from each peer.
     unverified_certificates: BTreeMap<PeerId, Certificate>,
-    route: Option<Route>,
-    /// The pool's own vote, until all peers have been sent it.
-    unpushed_vote: Option<Vote>,
+    upstreams: Upstreams,
+    /// Zero if the node relies on no tree.
+    spread_timeout: Duration,
+    /// From this time on, the node polls its peers, which needs no root.
+    polling_starts: Timestamp,
+    own_vote: Option<OwnVote>,
     has_voted: bool,
+    has_seen_vote: bool,
     /// The job that verifies a batch of votes.
     vote_job: Option<JobId>,
     /// Whether a job aggregates or verifies a certificate.
     is_certifying: bool,
     has_rejected_certificate: bool,
-    last_batch_time: Timestamp,
     peer_rotation: Vec<PeerId>,
     request_interval: Duration,
     next_request_time: Timestamp,
@@ -63,13 +72,15 @@ impl Collector {
             context,
             voting_ends,
             unverified_certificates: BTreeMap::new(),
-            route: None,
-            unpushed_vote: None,
+            upstreams: Upstreams::default(),
+            spread_timeout: Duration::ZERO,
+            polling_starts: now,
+            own_vote: None,
             has_voted: false,
+            has_seen_vote: false,
             vote_job: None,
             is_certifying: false,
             has_rejected_certificate: false,
-            last_batch_time: Timestamp::default(),
             peer_rotation: Vec::new(),
             request_interval: IDLE_REQUEST_INTERVAL,
             next_request_time: now + IDLE_REQUEST_INTERVAL,
@@ -98,43 +109,84 @@ impl Collector {
     /// Ends voting at once. Certificates are still requested and accepted.
     pub fn end_voting(&mut self, now: Timestamp) {
         self.voting_ends = self.voting_ends.min(now);
-        (self.route, self.unpushed_vote) = (None, None);
+        (self.upstreams, self.own_vote) = (Upstreams::default(), None);
     }
 
-    pub fn set_route(&mut self, route: Route) {
-        self.route = Some(route);
+    /// Relays votes to `upstreams`. The node polls if that has yielded no certificate two timeouts
+    /// after its own vote, or after `voting_starts` if it has not voted.
+    pub fn set_upstreams(&mut self, upstreams: Upstreams, voting_starts: Option<Timestamp>) {
+        self.upstreams = upstreams;
+        if let Some(time) = voting_starts {
+            self.spread_timeout = get_spread_timeout(self.voting_ends.duration_since(time));
+            self.polling_starts = time + 2 * self.spread_timeout;
+        }
     }
 
     /// Counts and sends the pool's own vote, which is now durable.
-    pub fn add_own_vote(&mut self, effects: &mut Effects, peers: &PeerSet, vote: Vote) {
+    pub fn add_own_vote(
+        &mut self,
+        effects: &mut Effects,
+        peers: &PeerSet,
+        policy: &SpreadPolicy,
+        vote: Vote,
+    ) {
         let Some(tally) = &mut self.tally else { return };
+        let now = effects.now;
         tally.add_verified(vote);
-        self.unpushed_vote = Some(vote);
-        self.advance_route(effects);
-        self.push_own_vote(effects, peers);
-        self.shorten_request_interval(effects.now);
+        tally.route_votes(&[vote], None);
+        self.polling_starts = now + 2 * self.spread_timeout;
+        self.own_vote = Some(OwnVote {
+            vote,
+            spread_time: Some(now + self.spread_timeout),
+            recipients: Vec::new(),
+        });
+        self.relay_votes(effects);
+        if self.spread_timeout.is_zero() || policy.is_eager(now) {
+            self.spread_own_vote(effects, peers);
+        }
+        self.shorten_request_interval(now);
         self.start_certification(effects);
     }
 
-    pub fn add_votes(&mut self, effects: &mut Effects, peer: PeerId, votes: &[Vote]) {
-        if let Some(tally) = &mut self.tally
-            && !votes.is_empty()
-        {
-            tally.add_unverified(peer, votes);
-            self.shorten_request_interval(effects.now);
-            self.advance_route(effects);
+    /// Returns whether the pool has voted, and has not needed to spread its vote.
+    pub fn is_vote_timely(&self) -> bool {
+        (self.own_vote.as_ref()).is_some_and(|own_vote| own_vote.spread_time.is_some())
+    }
+
+    /// Queues `votes` for verification, and then for the tree at `tree_index`, or for every tree.
+    /// The latter are spread votes, which arrive singly from every peer. They wait for the next
+    /// batch or tick, because each batch costs a pairing.
+    pub fn add_routed_votes(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        votes: &[Vote],
+        tree_index: Option<u8>,
+    ) {
+        let Some(tally) = &mut self.tally else { return };
+        tally.add_unverified(peer, votes);
+        tally.route_votes(votes, tree_index);
+        self.shorten_request_interval(effects.now);
+        if tree_index.is_some() {
+            self.relay_votes(effects);
+            self.start_vote_verification(effects);
         }
     }
 
-    /// Verifies the queued votes at once if `peer` answered the outstanding request.
-    pub fn complete_request(&mut self, effects: &mut Effects, peer: PeerId) {
-        if self
-            .awaited_reply
+    /// Adds the reply to the outstanding request, or else votes from a peer with one tree.
+    pub fn add_reply(&mut self, effects: &mut Effects, peer: PeerId, votes: &[Vote]) {
+        let is_reply = (self.awaited_reply)
             .take_if(|(awaited_peer, _)| *awaited_peer == peer)
-            .is_some()
-        {
-            self.start_vote_verification(effects);
+            .is_some();
+        let Some(tally) = self.tally.as_mut().filter(|_| !votes.is_empty()) else {
+            return;
+        };
+        if !is_reply && effects.get_peer_version(peer) < WireVersion::V6 {
+            return self.add_routed_votes(effects, peer, votes, Some(0));
         }
+        tally.add_unverified(peer, votes);
+        self.shorten_request_interval(effects.now);
+        self.start_vote_verification(effects);
     }
 
     pub fn serve_votes(
@@ -166,8 +218,9 @@ impl Collector {
                 Err(_) => tally.reset_received_seats(),
             }
         }
-        self.advance_route(effects);
+        self.relay_votes(effects);
         self.start_certification(effects);
+        self.start_vote_verification(effects);
     }
 
     pub fn cancel_vote_job(&self, effects: &mut Effects) {
@@ -227,7 +280,9 @@ impl Collector {
 
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.unverified_certificates.remove(&peer);
-        self.route.take_if(|route| route.upstream == Some(peer));
+        for upstream in &mut self.upstreams {
+            upstream.take_if(|upstream| *upstream == peer);
+        }
         self.awaited_reply
             .take_if(|(awaited_peer, _)| *awaited_peer == peer);
         if let Some(tally) = &mut self.tally {
@@ -235,14 +290,28 @@ impl Collector {
         }
     }
 
-    /// Ends voting, times out the outstanding request and sends the next one, as each is due.
-    pub fn handle_tick(&mut self, effects: &mut Effects, peers: &mut PeerSet) {
+    /// Spreads the own vote, ends voting, times out the outstanding request and sends the next one,
+    /// as each is due. `subject_count` subjects lack a certificate.
+    pub fn handle_tick(
+        &mut self,
+        effects: &mut Effects,
+        peers: &mut PeerSet,
+        policy: &mut SpreadPolicy,
+        subject_count: usize,
+    ) {
         let now = effects.now;
-        self.route.take_if(|route| route.ends <= now);
-        if self.route.is_some() {
+        self.relay_votes(effects);
+        self.start_vote_verification(effects);
+        let spread_time = (self.own_vote.as_ref()).and_then(|own_vote| own_vote.spread_time);
+        if spread_time.is_some_and(|time| time <= now) {
+            policy.record_timeout(now);
+            self.spread_own_vote(effects, peers);
+        }
+        if now < self.polling_starts.min(self.voting_ends) {
             return;
         }
-        self.push_own_vote(effects, peers);
+        self.push_own_vote(effects, peers, usize::MAX);
+        self.own_vote = None;
         if now > self.voting_ends && self.tally.take().is_some() {
             self.awaited_reply = None;
             self.request_interval = REQUEST_INTERVAL;
@@ -254,33 +323,50 @@ impl Collector {
         if self.awaited_reply.is_some() || now < self.next_request_time {
             return;
         }
-        if now >= self.last_batch_time + REQUEST_INTERVAL {
-            self.start_vote_verification(effects);
+        if self.tally.is_none() && !self.has_seen_vote {
+            let min_interval = SHARED_RETRY_INTERVAL * subject_count as u32;
+            self.request_interval = self.request_interval.max(min_interval);
         }
         self.send_request(effects, peers);
     }
 
-    /// Passes the newly verified votes upstream, and verifies the queued ones without delay.
-    fn advance_route(&mut self, effects: &mut Effects) {
-        let (Some(route), Some(tally)) = (self.route, &mut self.tally) else {
-            return;
-        };
-        if let Some(peer) = route.upstream {
-            let (subject, votes) = (
-                self.context.subject,
-                tally.serve_votes(peer, &Bitmap::new(0)),
-            );
-            if !votes.is_empty() {
-                effects.send(peer, Priority::Vote, VoteMessage::Votes { subject, votes });
+    /// Sends the verified votes of each tree to its upstream.
+    fn relay_votes(&mut self, effects: &mut Effects) {
+        let Some(tally) = &mut self.tally else { return };
+        let subject = self.context.subject;
+        for (upstream, tree_index) in self.upstreams.into_iter().zip(0..) {
+            let Some(peer) = upstream else { continue };
+            for chunk in tally.take_routed(tree_index).chunks(MAX_VOTES_PER_MESSAGE) {
+                let votes = chunk.to_vec();
+                let message = match effects.get_peer_version(peer) {
+                    WireVersion::V5 => VoteMessage::Votes { subject, votes },
+                    _ => VoteMessage::RoutedVotes {
+                        subject,
+                        votes,
+                        tree_index: Some(tree_index),
+                    },
+                };
+                effects.send(peer, Priority::Vote, message);
             }
         }
-        self.start_vote_verification(effects);
     }
 
-    fn push_own_vote(&mut self, effects: &mut Effects, peers: &PeerSet) {
-        if let Some(vote) = self.unpushed_vote.take_if(|_| self.route.is_none()) {
-            let subject = self.context.subject;
-            peers.broadcast(effects, &VoteMessage::OwnVote { subject, vote }, |_| true);
+    fn spread_own_vote(&mut self, effects: &mut Effects, peers: &PeerSet) {
+        if let Some(own_vote) = &mut self.own_vote {
+            own_vote.spread_time = None;
+            self.push_own_vote(effects, peers, SPREAD_PEER_COUNT);
+        }
+    }
+
+    /// Sends the own vote to at most `peer_count` further peers.
+    fn push_own_vote(&mut self, effects: &mut Effects, peers: &PeerSet, peer_count: usize) {
+        let Some(own_vote) = &mut self.own_vote else {
+            return;
+        };
+        let (subject, vote) = (self.context.subject, own_vote.vote);
+        for peer in peers.draw_peers(effects, peer_count, &own_vote.recipients) {
+            own_vote.recipients.push(peer);
+            effects.send(peer, Priority::Vote, VoteMessage::OwnVote { subject, vote });
         }
     }
 
@@ -292,7 +378,7 @@ impl Collector {
         };
         let subject = self.context.subject;
         let request = match &self.tally {
-            Some(tally) if tally.get_quorum().is_some() => return,
+            Some(tally) if tally.has_quorum() => return,
             Some(tally) => {
                 self.awaited_reply = Some((peer, effects.now + reply_timeout));
                 VoteMessage::VoteRequest {
@@ -309,6 +395,7 @@ impl Collector {
     }
 
     fn shorten_request_interval(&mut self, now: Timestamp) {
+        self.has_seen_vote = true;
         self.request_interval = REQUEST_INTERVAL;
         self.next_request_time = self.next_request_time.min(now + REQUEST_INTERVAL);
     }
@@ -322,7 +409,6 @@ impl Collector {
         };
         let votes_by_peer = tally.take_unverified();
         if !votes_by_peer.is_empty() {
-            self.last_batch_time = effects.now;
             self.vote_job = Some(effects.spawn(self.context.clone().into_vote_job(votes_by_peer)));
         }
     }
@@ -334,9 +420,7 @@ impl Collector {
             return;
         }
         let job = if let Some((votes, stake)) = self.tally.as_ref().and_then(Tally::get_quorum) {
-            self.context
-                .clone()
-                .into_aggregation_job(votes.to_vec(), stake)
+            self.context.clone().into_aggregation_job(votes, stake)
         } else if let Some(certificate) = self.unverified_certificates.values().next() {
             self.context
                 .clone()

@@ -1,6 +1,6 @@
 //! The signature work on one subject, as jobs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,7 +47,7 @@ impl SubjectContext {
     /// Verifies all votes as one batch. If that fails, it verifies each peer's votes as one batch:
     /// a peer that sent an invalid vote is faulty, and its other votes are requested elsewhere.
     pub fn into_vote_job(self, votes_by_peer: BTreeMap<PeerId, Vec<Vote>>) -> Job {
-        let vote_count: usize = votes_by_peer.values().map(Vec::len).sum();
+        let vote_count = BTreeSet::from_iter(votes_by_peer.values().flatten()).len();
         let cost = cost::VERIFY_CERTIFICATE + cost::VERIFY_VOTE * vote_count as u32;
         self.into_job("verify_votes", cost, move |context, cache| {
             let all_votes = votes_by_peer.values().flatten().copied().collect();

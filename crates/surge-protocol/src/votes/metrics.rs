@@ -13,6 +13,8 @@ impl VotePool {
             votes_received_total: self.counters.received_votes,
             /// Received votes that passed verification
             votes_verified_total: self.counters.verified_votes,
+            /// Own votes that had no certificate in time, and were then spread to more peers
+            vote_timeouts_total: self.spread_policy.total_timeout_count,
             /// Subjects that were certified
             vote_certificates_total: self.counters.certificates,
             /// Open subjects without a certificate

@@ -1,14 +1,13 @@
 //! Gathers votes into certificates, for endorser blocks and checkpoints alike.
 //!
-//! 1. A voter stores its vote, then pushes it to its peers.
-//! 2. While voting lasts, each node asks one peer at a time for the votes that it lacks. Each
-//!    exchange nearly doubles its votes, and it receives each vote about once.
-//! 3. Received votes are verified in batches, and only verified votes are served.
-//! 4. A node that reaches the quorum aggregates a certificate and floods it. A node with a
+//! 1. A voter stores its vote, then sends it toward the roots of three [trees](trees). Each node
+//!    on the way verifies votes in batches, and relays only verified ones.
+//! 2. A node that reaches the quorum aggregates a certificate and floods it. A node with a
 //!    certificate drops the votes and answers every request with the certificate.
-//!
-//! Votes first take a faster and cheaper [`Route`], and steps 1 and 2 begin only if that yields no
-//! certificate.
+//! 3. A voter without the certificate [spreads](spreading) its vote to more peers, which relay it
+//!    along all trees. After repeated timeouts it does that at once.
+//! 4. As a last resort, each node asks one peer at a time for the votes that it lacks. Each
+//!    exchange nearly doubles its votes, and it receives each vote about once.
 //!
 //! Messages about a subject that is not open are dropped without verification. A node that opens a
 //! subject late recovers by asking.
@@ -19,15 +18,17 @@ mod jobs;
 mod message;
 mod metrics;
 mod peer_set;
+mod spreading;
 mod tally;
+mod trees;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use surge_consensus::{
-    Bitmap, BlockHash, Certificate, ChainConfig, CheckpointLink, Committee, Header, PoolKeys,
-    Round, Timestamp, Vote, VoteSubject,
+    Bitmap, Certificate, ChainConfig, CheckpointLink, Committee, Header, PoolKeys, Round,
+    Timestamp, Vote, VoteSubject,
 };
 use surge_crypto::codec;
 use surge_ledger::Coin;
@@ -35,24 +36,20 @@ use surge_ledger::Coin;
 pub use cache::VoteCache;
 pub use jobs::VoteJobResult;
 pub use message::{MAX_VOTES_PER_MESSAGE, VoteMessage};
+pub use trees::{Flood, TREE_COUNT};
 
 use crate::{Effects, PeerId, PeerInfo, Priority, Record, SignedKind, WriteTicket};
 use collector::Collector;
-pub use collector::Route;
 use jobs::{Outcome, SubjectContext};
 use peer_set::PeerSet;
+use spreading::SpreadPolicy;
+use trees::{FloodTable, Upstreams};
 
 /// Upper bound on open subjects. Beyond it, the endorser block subject that expires first is closed.
 const MAX_OPEN_SUBJECTS: usize = 1_024;
 
 /// Period at which expired subjects are closed and the reply limit of each peer is renewed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Headers whose floods are remembered as routes for checkpoint votes.
-const MAX_FLOOD_COUNT: usize = 8;
-
-/// A checkpoint's route ends within this fraction of its round, which leaves the rest for polling.
-const ROUTE_ROUND_DIVISOR: u32 = 6;
 
 /// What [`VotePool`] reports to the node.
 #[derive(Clone, Debug)]
@@ -82,8 +79,10 @@ pub struct VotePool {
     expiry_times: BTreeMap<VoteSubject, Timestamp>,
     collectors: BTreeMap<VoteSubject, Collector>,
     certificates: BTreeMap<VoteSubject, Certificate>,
-    /// The peer that first sent each of the newest headers, by the start of its slot.
-    flood_sources: BTreeMap<(Timestamp, BlockHash), Option<PeerId>>,
+    floods: FloodTable,
+    spread_policy: SpreadPolicy,
+    /// When a checkpoint link was last certified.
+    checkpoint_time: Timestamp,
     /// Own votes that are not yet durable, in ticket order.
     unwritten_votes: Vec<(WriteTicket, VoteSubject, Vote)>,
     events: VecDeque<VoteEvent>,
@@ -100,7 +99,9 @@ impl VotePool {
             expiry_times: BTreeMap::new(),
             collectors: BTreeMap::new(),
             certificates: BTreeMap::new(),
-            flood_sources: BTreeMap::new(),
+            floods: FloodTable::default(),
+            spread_policy: SpreadPolicy::default(),
+            checkpoint_time: Timestamp::default(),
             unwritten_votes: Vec::new(),
             events: VecDeque::new(),
             next_sweep_time: Timestamp::default(),
@@ -146,15 +147,14 @@ impl VotePool {
             subject,
             committee,
         };
-        self.collectors
-            .insert(subject, Collector::new(context, effects.now, voting_ends));
-        self.expiry_times.insert(subject, expires);
+        let mut collector = Collector::new(context, effects.now, voting_ends);
         if let VoteSubject::Checkpoint(CheckpointLink { target, .. })
         | VoteSubject::Heartbeat(target) = subject
-            && let Some(route) = self.find_checkpoint_route(effects, target.round)
         {
-            self.set_route(&subject, route);
+            self.route_checkpoint(effects, &mut collector, target.round);
         }
+        self.collectors.insert(subject, collector);
+        self.expiry_times.insert(subject, expires);
         if self.expiry_times.len() > MAX_OPEN_SUBJECTS {
             self.evict_subject();
         }
@@ -162,35 +162,43 @@ impl VotePool {
 
     /// Records the peer that first sent `header`, or `None` if this node forged it.
     pub fn record_flood(&mut self, header: &Header, source: Option<PeerId>) {
-        let key = (self.config.get_slot_start(header.slot), header.hash());
-        self.flood_sources.insert(key, source);
-        if self.flood_sources.len() > MAX_FLOOD_COUNT {
-            self.flood_sources.pop_first();
+        let flood = Flood {
+            source,
+            parent_hash: header.parent_hash,
+        };
+        (self.floods).insert(
+            self.config.get_slot_start(header.slot),
+            header.hash(),
+            flood,
+        );
+    }
+
+    /// Sends the votes on an open subject along the trees of `flood` and its ancestors. Most pools are
+    /// expected to vote by `voting_starts`.
+    pub fn set_route(&mut self, subject: &VoteSubject, flood: Flood, voting_starts: Timestamp) {
+        let upstreams = self.list_upstreams(flood);
+        if let Some(collector) = self.collectors.get_mut(subject) {
+            collector.set_upstreams(upstreams, Some(voting_starts));
         }
     }
 
-    /// A checkpoint has no announcer, so its votes go to the producer of the newest header that
-    /// every node had when `round` began.
-    fn find_checkpoint_route(&self, effects: &Effects, round: Round) -> Option<Route> {
-        let (limits, round_start) = (&effects.limits, self.config.get_round_start(round));
-        let (_, &upstream) = (self.flood_sources.iter())
-            .rfind(|&(&(slot_start, _), _)| slot_start + limits.base.delta <= round_start)?;
-        let timeout = (limits.endorsement.aggregation_timeout)
-            .min(limits.base.checkpoint_round / ROUTE_ROUND_DIVISOR);
-        Some(Route {
-            upstream,
-            ends: round_start + timeout,
-        })
-        .filter(|route| effects.now < route.ends)
+    /// A checkpoint has no announcer, so its first tree is that of the newest header that every node
+    /// had when `round` began. After a round without a certificate the node also polls at once,
+    /// because it then needs the votes themselves as evidence of a majority.
+    fn route_checkpoint(&self, effects: &Effects, collector: &mut Collector, round: Round) {
+        let (limits, round_start) = (&effects.limits.base, self.config.get_round_start(round));
+        if let Some(flood) = self.floods.find_newest(round_start - limits.delta) {
+            let has_quorum = round_start <= self.checkpoint_time + limits.checkpoint_round;
+            collector.set_upstreams(
+                self.list_upstreams(flood),
+                has_quorum.then_some(round_start),
+            );
+        }
     }
 
-    /// Sends the votes on an open subject along `route` until that ends.
-    pub fn set_route(&mut self, subject: &VoteSubject, route: Route) {
-        if let Some(collector) = self.collectors.get_mut(subject)
-            && route.upstream.is_none_or(|peer| self.peers.contains(peer))
-        {
-            collector.set_route(route);
-        }
+    fn list_upstreams(&self, flood: Flood) -> Upstreams {
+        let upstreams = self.floods.list_upstreams(flood);
+        upstreams.map(|upstream| upstream.filter(|peer| self.peers.contains(*peer)))
     }
 
     /// Signs and stores the pool's vote, which is sent once it is durable. Returns `false`, without
@@ -279,7 +287,7 @@ impl VotePool {
                 });
         for (_, subject, vote) in Vec::from_iter(durable_votes) {
             if let Some(collector) = self.collectors.get_mut(&subject) {
-                collector.add_own_vote(effects, &self.peers, vote);
+                collector.add_own_vote(effects, &self.peers, &self.spread_policy, vote);
             }
         }
     }
@@ -289,30 +297,39 @@ impl VotePool {
         if !self.peers.contains(peer) {
             return;
         }
-        match message {
-            VoteMessage::OwnVote { subject, vote } => {
-                self.counters.received_votes += 1;
-                if let Some(collector) = self.collectors.get_mut(&subject) {
-                    collector.add_votes(effects, peer, &[vote]);
-                }
+        let vote_count = message.get_votes().len();
+        if vote_count > MAX_VOTES_PER_MESSAGE {
+            let reason =
+                format!("message has {vote_count} votes, but the limit is {MAX_VOTES_PER_MESSAGE}");
+            return effects.report_violation(peer, reason);
+        }
+        self.counters.received_votes += vote_count as u64;
+        let subject = message.get_subject();
+        if matches!(message, VoteMessage::Votes { .. }) {
+            self.peers.record_reply(peer);
+        }
+        match (message, self.collectors.get_mut(&subject)) {
+            (VoteMessage::VoteRequest { excluded_seats, .. }, _) => {
+                self.answer_request(effects, peer, subject, Some(&excluded_seats))
             }
-            VoteMessage::VoteRequest {
-                subject,
-                excluded_seats,
-            } => self.answer_request(effects, peer, subject, Some(&excluded_seats)),
-            VoteMessage::Votes { subject, votes } => {
-                self.handle_votes(effects, peer, subject, &votes)
-            }
-            VoteMessage::CertificateRequest { subject } => {
+            (VoteMessage::CertificateRequest { .. }, _) => {
                 self.answer_request(effects, peer, subject, None)
             }
-            VoteMessage::Certificate {
-                subject,
-                certificate,
-            } => {
-                if let Some(collector) = self.collectors.get_mut(&subject) {
-                    collector.add_certificate(effects, peer, certificate);
-                }
+            (_, None) => {}
+            (VoteMessage::OwnVote { vote, .. }, Some(collector)) => {
+                collector.add_routed_votes(effects, peer, &[vote], None)
+            }
+            (
+                VoteMessage::RoutedVotes {
+                    votes, tree_index, ..
+                },
+                Some(collector),
+            ) => collector.add_routed_votes(effects, peer, &votes, tree_index),
+            (VoteMessage::Votes { votes, .. }, Some(collector)) => {
+                collector.add_reply(effects, peer, &votes)
+            }
+            (VoteMessage::Certificate { certificate, .. }, Some(collector)) => {
+                collector.add_certificate(effects, peer, certificate)
             }
         }
     }
@@ -361,29 +378,14 @@ impl VotePool {
                 .iter()
                 .for_each(|(subject, _)| self.close_subject(subject));
         }
+        let subject_count = self.collectors.len();
         for collector in self.collectors.values_mut() {
-            collector.handle_tick(effects, &mut self.peers);
-        }
-    }
-
-    fn handle_votes(
-        &mut self,
-        effects: &mut Effects,
-        peer: PeerId,
-        subject: VoteSubject,
-        votes: &[Vote],
-    ) {
-        let vote_count = votes.len();
-        if vote_count > MAX_VOTES_PER_MESSAGE {
-            let reason =
-                format!("message has {vote_count} votes, but the limit is {MAX_VOTES_PER_MESSAGE}");
-            return effects.report_violation(peer, reason);
-        }
-        self.counters.received_votes += vote_count as u64;
-        self.peers.record_reply(peer);
-        if let Some(collector) = self.collectors.get_mut(&subject) {
-            collector.add_votes(effects, peer, votes);
-            collector.complete_request(effects, peer);
+            collector.handle_tick(
+                effects,
+                &mut self.peers,
+                &mut self.spread_policy,
+                subject_count,
+            );
         }
     }
 
@@ -426,6 +428,12 @@ impl VotePool {
             return;
         };
         collector.cancel_vote_job(effects);
+        if collector.is_vote_timely() {
+            self.spread_policy.record_timely_certificate();
+        }
+        if matches!(subject, VoteSubject::Checkpoint(_)) {
+            self.checkpoint_time = effects.now;
+        }
         let message = VoteMessage::Certificate {
             subject,
             certificate: certificate.clone(),

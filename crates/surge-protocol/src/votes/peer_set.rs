@@ -64,6 +64,26 @@ impl PeerSet {
         }
     }
 
+    /// Returns at most `count` random peers outside `excluded`.
+    pub fn draw_peers(
+        &self,
+        effects: &mut Effects,
+        count: usize,
+        excluded: &[PeerId],
+    ) -> Vec<PeerId> {
+        let mut peers = Vec::from_iter(
+            self.0
+                .keys()
+                .copied()
+                .filter(|peer| !excluded.contains(peer)),
+        );
+        if peers.len() > count {
+            peers.shuffle(&mut effects.rng);
+            peers.truncate(count);
+        }
+        peers
+    }
+
     /// Takes the next peer from `rotation` and returns it with its reply timeout. An exhausted
     /// `rotation` is refilled in random order. Suspended peers are used only if all are suspended.
     pub fn select_peer(

@@ -3,23 +3,31 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use surge_consensus::{Bitmap, Committee, Vote};
+use surge_consensus::{Bitmap, Committee, SeatIndex, Vote};
 use surge_ledger::Coin;
 
-use super::MAX_VOTES_PER_MESSAGE;
+use super::{MAX_VOTES_PER_MESSAGE, TREE_COUNT};
 use crate::PeerId;
+
+/// The votes that travel along one tree through this node. Each is relayed once.
+#[derive(Debug)]
+struct TreeQueue {
+    added_seats: Bitmap,
+    unsent_seats: Vec<SeatIndex>,
+}
 
 /// Holds one verified vote per seat, and as many unverified votes per peer as there are seats.
 #[derive(Debug)]
 pub(super) struct Tally {
     committee: Arc<Committee>,
-    verified_votes: Vec<Vote>,
+    verified_votes: BTreeMap<SeatIndex, Vote>,
     verified_seats: Bitmap,
     verified_stake: Coin,
     /// Seats with a verified vote or with a vote that awaits verification.
     received_seats: Bitmap,
     unverified_votes: BTreeMap<PeerId, Vec<Vote>>,
     served_seats: BTreeMap<PeerId, Bitmap>,
+    tree_queues: [TreeQueue; TREE_COUNT],
 }
 
 impl Tally {
@@ -27,12 +35,16 @@ impl Tally {
         let seat_count = committee.seats().len();
         Self {
             committee,
-            verified_votes: Vec::new(),
+            verified_votes: BTreeMap::new(),
             verified_seats: Bitmap::new(seat_count),
             verified_stake: 0,
             received_seats: Bitmap::new(seat_count),
             unverified_votes: BTreeMap::new(),
             served_seats: BTreeMap::new(),
+            tree_queues: std::array::from_fn(|_| TreeQueue {
+                added_seats: Bitmap::new(seat_count),
+                unsent_seats: Vec::new(),
+            }),
         }
     }
 
@@ -40,11 +52,14 @@ impl Tally {
         &self.received_seats
     }
 
+    pub fn has_quorum(&self) -> bool {
+        !self.verified_votes.is_empty() && self.verified_stake >= self.committee.quorum_stake()
+    }
+
     /// Returns the verified votes and their stake, if they are a quorum.
-    pub fn get_quorum(&self) -> Option<(&[Vote], Coin)> {
-        let has_quorum =
-            !self.verified_votes.is_empty() && self.verified_stake >= self.committee.quorum_stake();
-        has_quorum.then_some((&self.verified_votes, self.verified_stake))
+    pub fn get_quorum(&self) -> Option<(Vec<Vote>, Coin)> {
+        let votes = self.verified_votes.values().copied();
+        (self.has_quorum()).then(|| (votes.collect(), self.verified_stake))
     }
 
     pub fn verified_seats(&self) -> &Bitmap {
@@ -71,8 +86,39 @@ impl Tally {
         }
     }
 
+    /// Removes the queued votes, and returns those whose seats still have no verified vote.
     pub fn take_unverified(&mut self) -> BTreeMap<PeerId, Vec<Vote>> {
-        std::mem::take(&mut self.unverified_votes)
+        let mut votes_by_peer = std::mem::take(&mut self.unverified_votes);
+        votes_by_peer.retain(|_, votes| {
+            votes.retain(|vote| !self.verified_seats.contains(vote.seat.into()));
+            !votes.is_empty()
+        });
+        votes_by_peer
+    }
+
+    /// Queues the seats of `votes` for the tree at `tree_index`, or for every tree.
+    pub fn route_votes(&mut self, votes: &[Vote], tree_index: Option<u8>) {
+        for (queue, index) in self.tree_queues.iter_mut().zip(0..) {
+            if tree_index.is_some_and(|tree_index| tree_index != index) {
+                continue;
+            }
+            for vote in votes {
+                let seat = vote.seat.into();
+                if seat < queue.added_seats.len() && !queue.added_seats.contains(seat) {
+                    queue.added_seats.set(seat);
+                    queue.unsent_seats.push(vote.seat);
+                }
+            }
+        }
+    }
+
+    /// Removes the seats with a verified vote from the queue of a tree, and returns those votes.
+    pub fn take_routed(&mut self, tree_index: u8) -> Vec<Vote> {
+        let unsent_seats = &mut self.tree_queues[usize::from(tree_index)].unsent_seats;
+        unsent_seats
+            .extract_if(.., |seat| self.verified_seats.contains((*seat).into()))
+            .map(|seat| self.verified_votes[&seat])
+            .collect()
     }
 
     pub fn add_verified(&mut self, vote: Vote) {
@@ -81,7 +127,7 @@ impl Tally {
             self.verified_seats.set(seat);
             self.received_seats.set(seat);
             self.verified_stake += self.committee.seats()[seat].stake;
-            self.verified_votes.push(vote);
+            self.verified_votes.insert(vote.seat, vote);
         }
     }
 
@@ -101,7 +147,7 @@ impl Tally {
         let is_missing = |seat| !excluded_seats.contains(seat) && !served_seats.contains(seat);
         let missing_votes = self
             .verified_votes
-            .iter()
+            .values()
             .filter(|vote| is_missing(vote.seat.into()));
         let votes: Vec<_> = missing_votes.take(MAX_VOTES_PER_MESSAGE).copied().collect();
         votes

@@ -490,12 +490,9 @@ impl Harness {
                 return (!self.is_disk_paused).then_some(Event::Written(ticket));
             }
             Output::Send {
-                message:
-                    Message::Votes(
-                        votes::VoteMessage::OwnVote { .. } | votes::VoteMessage::Votes { .. },
-                    ),
+                message: Message::Votes(message),
                 ..
-            } => self.sent_vote_count += 1,
+            } if !message.get_votes().is_empty() => self.sent_vote_count += 1,
             Output::Send {
                 message:
                     Message::Chain(ChainMessage::GetHeaders {

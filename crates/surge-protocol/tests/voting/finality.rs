@@ -146,9 +146,8 @@ fn checkpoint_votes_follow_the_flood_of_a_header_and_survive_the_loss_of_its_pro
     let count_received_votes = |has_flood: bool, root_partition| {
         let mut network = Network::new(&fixture, 2);
         network.connect_mesh();
-        let header = network.chain[1].header.clone().unwrap();
-        for (index, upstream) in network.find_upstreams().into_iter().filter(|_| has_flood) {
-            network.nodes[index].votes.record_flood(&header, upstream);
+        if has_flood {
+            network.record_floods(&[network.chain[1].header.clone().unwrap()]);
         }
         network.nodes[0].partition = root_partition;
         network.run_for(Duration::from_secs(64));

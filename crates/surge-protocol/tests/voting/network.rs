@@ -8,7 +8,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::testing::{BlockContent, TestNetwork};
 use surge_consensus::{
-    AppliedBlock, ChainConfig, CheckpointCertificate, Height, NodeKeys, Timestamp, VoteSubject,
+    AppliedBlock, ChainConfig, CheckpointCertificate, Header, Height, NodeKeys, Timestamp,
+    VoteSubject,
 };
 use surge_crypto::{Hash32, codec};
 use surge_protocol::finality::Finality;
@@ -34,6 +35,8 @@ pub struct TestNode {
     pub store: MemoryStore,
     /// Messages between nodes in different partitions are dropped.
     pub partition: usize,
+    /// Whether the node drops every vote that it receives.
+    pub is_withholding: bool,
     pub banned_peers: BTreeSet<usize>,
     pub sent_bytes: usize,
     pub job_cost: Duration,
@@ -69,9 +72,14 @@ impl TestNode {
             votes,
             finality,
             view,
+            is_withholding,
             ..
         } = self;
         match event {
+            Event::Message {
+                message: Message::Votes(message),
+                ..
+            } if *is_withholding && !message.get_votes().is_empty() => {}
             Event::Tick { .. } => votes.handle_tick(effects),
             Event::Message {
                 peer,
@@ -151,6 +159,7 @@ impl Network {
             keys,
             store: MemoryStore::default(),
             partition: 0,
+            is_withholding: false,
             banned_peers: BTreeSet::new(),
             sent_bytes: 0,
             job_cost: Duration::ZERO,
@@ -177,10 +186,10 @@ impl Network {
         }
     }
 
-    /// Returns the peer from which each node first receives a flood from node 0, within its partition.
-    pub fn find_upstreams(&self) -> BTreeMap<usize, Option<PeerId>> {
+    /// Returns the peer from which each node first receives a flood from `root`, in partition 0.
+    pub fn find_upstreams(&self, root: usize) -> BTreeMap<usize, Option<PeerId>> {
         let mut upstreams = BTreeMap::new();
-        let mut arrivals = BTreeSet::from([(Duration::ZERO, 0_usize, None)]);
+        let mut arrivals = BTreeSet::from([(Duration::ZERO, root, None)]);
         while let Some((time, index, upstream)) = arrivals.pop_first() {
             if self.nodes[index].partition == 0 && !upstreams.contains_key(&index) {
                 upstreams.insert(index, upstream);
@@ -195,6 +204,15 @@ impl Network {
             }
         }
         upstreams
+    }
+
+    /// Makes every node record the floods of `headers`, of which node `i` has produced header `i`.
+    pub fn record_floods(&mut self, headers: &[Header]) {
+        for (root, header) in headers.iter().enumerate() {
+            for (index, upstream) in self.find_upstreams(root) {
+                self.nodes[index].votes.record_flood(header, upstream);
+            }
+        }
     }
 
     pub fn connect_nodes(&mut self, first: usize, second: usize) {

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use surge_consensus::testing::TestNetwork;
+use surge_consensus::testing::{BlockContent, TestNetwork};
 use surge_consensus::{
-    AnnouncementId, Bitmap, Certificate, ChainRule, Checkpoint, CheckpointLink, Vote, VoteSubject,
+    AnnouncementId, Bitmap, BlockHash, Certificate, ChainRule, Checkpoint, CheckpointLink, Vote,
+    VoteSubject,
 };
-use surge_crypto::Hash32;
-use surge_protocol::votes::{Route, VoteMessage};
+use surge_crypto::{Hash32, codec};
+use surge_protocol::votes::{Flood, VoteMessage};
 use surge_protocol::{Message, Output, PeerId, TICK_INTERVAL, WriteTicket};
 
 use crate::network::{Network, TestNode, WRITE_LATENCY};
@@ -46,6 +47,68 @@ fn create_mesh(pool_count: usize) -> Network {
     network.connect_mesh();
     open_subject(&mut network, 0..pool_count);
     network
+}
+
+/// Floods two headers from nodes 0 and 1, and returns the hash of the newer one.
+fn flood_headers(network: &mut Network) -> BlockHash {
+    let fixture = TestNetwork::new(ChainRule::Pipelined, &[1]);
+    let first = fixture.extend_chain(&fixture.genesis_block, BlockContent::default());
+    let second = fixture.extend_chain(&first, BlockContent::default());
+    network.record_floods(&[&first, &second].map(|block| block.header.clone().unwrap()));
+    second.hash
+}
+
+/// Routes `subject` to its announcer, node 2, and to the producers of `parent_hash` and its parent.
+fn set_routes(network: &mut Network, subject: &VoteSubject, parent_hash: BlockHash) {
+    for (index, source) in network.find_upstreams(2) {
+        let flood = Flood {
+            source,
+            parent_hash,
+        };
+        (network.nodes[index].votes).set_route(subject, flood, network.now);
+    }
+}
+
+/// The cost of one certificate.
+#[derive(Debug)]
+struct Cost {
+    /// From the votes until the last honest node has the certificate.
+    latency: Duration,
+    sent_bytes: usize,
+}
+
+/// Certifies a new routed subject with the votes of all nodes that do not withhold.
+fn certify_subject(network: &mut Network, parent_hash: BlockHash) -> Cost {
+    let start_time = network.now;
+    let subject =
+        VoteSubject::EndorserBlock(AnnouncementId(Hash32::digest(&codec::encode(&start_time))));
+    let (committee, end_time) = (
+        &network.chain[0].praos.context().committee,
+        start_time + VOTING_PERIOD,
+    );
+    for node in &mut network.nodes {
+        (node.votes).open_subject(
+            &mut node.effects,
+            subject,
+            committee.clone(),
+            end_time,
+            end_time,
+        );
+        node.sent_bytes = 0;
+    }
+    set_routes(network, &subject, parent_hash);
+    for node in network.nodes.iter_mut().filter(|node| !node.is_withholding) {
+        let keys = node.keys.pool.as_ref().unwrap();
+        assert!(node.votes.cast_vote(&mut node.effects, subject, keys));
+    }
+    while (network.nodes.iter()).any(|node| node.votes.get_certificate(&subject).is_none()) {
+        assert!(network.now < end_time);
+        network.run_for(TICK_INTERVAL);
+    }
+    Cost {
+        latency: network.now.duration_since(start_time),
+        sent_bytes: network.nodes.iter().map(|node| node.sent_bytes).sum(),
+    }
 }
 
 fn cast_vote(node: &mut TestNode) -> bool {
@@ -97,10 +160,9 @@ fn check_diffusion(
         .for_each(|node| node.sent_bytes = 0);
     network.run_for(3 * SECOND);
     let vote_time = network.now;
-    for (index, upstream) in network.find_upstreams().into_iter().filter(|_| has_route) {
-        let node = &mut network.nodes[index];
-        let ends = vote_time + node.effects.limits.endorsement.aggregation_timeout;
-        node.votes.set_route(&SUBJECT, Route { upstream, ends });
+    if has_route {
+        let parent_hash = flood_headers(&mut network);
+        set_routes(&mut network, &SUBJECT, parent_hash);
     }
     cast_votes(&mut network.nodes[..voter_count]);
     while count_certified(&network.nodes) < online_count {
@@ -144,13 +206,15 @@ fn exact_quorum_certifies_while_all_other_pools_are_silent() {
 fn polling_certifies_when_every_route_ends_at_a_silent_peer() {
     let mut network = create_mesh(8);
     network.nodes[0].partition = 1;
-    let route = Route {
-        upstream: Some(PeerId(0)),
-        ends: network.now + SECOND,
+    let flood = Flood {
+        source: Some(PeerId(0)),
+        parent_hash: BlockHash::default(),
     };
     for index in 1..8 {
         network.connect_nodes(0, index);
-        network.nodes[index].votes.set_route(&SUBJECT, route);
+        network.nodes[index]
+            .votes
+            .set_route(&SUBJECT, flood, network.now);
     }
     network.run_for(SECOND / 4);
     cast_votes(&mut network.nodes[1..]);
@@ -158,6 +222,37 @@ fn polling_certifies_when_every_route_ends_at_a_silent_peer() {
     assert_eq!(count_certified(&network.nodes), 0);
     network.run_for(2 * SECOND);
     assert_eq!(count_certified(&network.nodes), 7);
+}
+
+/// The withholders include two of the three roots.
+#[test]
+fn a_withholding_fifth_soon_causes_no_timeout_and_less_than_twice_the_bytes() {
+    let mut network = create_network(100);
+    network.connect_mesh();
+    let parent_hash = flood_headers(&mut network);
+    let fault_free = certify_subject(&mut network, parent_hash);
+    for node in &mut network.nodes[1..=20] {
+        node.is_withholding = true;
+    }
+    // Votes are spread after a timeout until that has happened three times, and polled after 1.5 s.
+    for _ in 0..3 {
+        let cost = certify_subject(&mut network, parent_hash);
+        assert!(cost.latency < SECOND * 3 / 2, "{cost:?}");
+    }
+    let cost = certify_subject(&mut network, parent_hash);
+    assert!(cost.latency < SECOND * 3 / 4, "{cost:?}");
+    assert!(
+        cost.sent_bytes < 2 * fault_free.sent_bytes,
+        "{cost:?} against {fault_free:?}"
+    );
+
+    (network.nodes.iter_mut()).for_each(|node| node.is_withholding = false);
+    network.run_for(60 * SECOND);
+    let cost = certify_subject(&mut network, parent_hash);
+    assert!(
+        cost.sent_bytes < fault_free.sent_bytes * 11 / 10,
+        "{cost:?} against {fault_free:?}"
+    );
 }
 
 #[test]
@@ -258,6 +353,27 @@ fn late_and_partitioned_nodes_fetch_the_certificate_until_it_expires() {
     assert_eq!(count_certified(&network.nodes), 8);
     network.run_for(SUBJECT_LIFETIME);
     assert_eq!(count_certified(&network.nodes), 0);
+}
+
+#[test]
+fn certificate_requests_do_not_grow_with_the_number_of_subjects_without_votes() {
+    let [few_bytes, many_bytes] = [20, 200].map(|subject_count| {
+        let mut network = create_network(2);
+        network.connect_nodes(0, 1);
+        let (node, now) = (&mut network.nodes[0], network.now);
+        for index in 0..subject_count {
+            let subject = VoteSubject::EndorserBlock(AnnouncementId(Hash32([index; 32])));
+            let committee = network.chain[0].praos.context().committee.clone();
+            let expires = now + SUBJECT_LIFETIME;
+            (node.votes).open_subject(&mut node.effects, subject, committee, now, expires);
+        }
+        network.run_for(SUBJECT_LIFETIME);
+        network.nodes[0].sent_bytes
+    });
+    assert!(
+        many_bytes < 2 * few_bytes,
+        "{many_bytes} B against {few_bytes} B"
+    );
 }
 
 #[test]

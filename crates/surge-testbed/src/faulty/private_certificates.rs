@@ -72,23 +72,16 @@ impl<B: Behavior> Behavior for PrivateCertificates<B> {
                 context.count_action("withheld_certificate")
             }
             Output::Send {
-                message:
-                    Message::Votes(
-                        VoteMessage::OwnVote {
-                            subject: VoteSubject::EndorserBlock(id),
-                            ..
-                        }
-                        | VoteMessage::Votes {
-                            subject: VoteSubject::EndorserBlock(id),
-                            ..
-                        }
-                        | VoteMessage::Certificate {
-                            subject: VoteSubject::EndorserBlock(id),
-                            ..
-                        },
-                    ),
+                message: Message::Votes(ref message),
                 ..
-            } if self.private_ebs.contains(&id) => return None,
+            } if matches!(message.get_subject(), VoteSubject::EndorserBlock(id) if self.private_ebs.contains(&id))
+                && !matches!(
+                    message,
+                    VoteMessage::VoteRequest { .. } | VoteMessage::CertificateRequest { .. }
+                ) =>
+            {
+                return None;
+            }
             _ => {}
         }
         Some(output)

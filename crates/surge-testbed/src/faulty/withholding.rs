@@ -40,12 +40,12 @@ impl Behavior for VoteWithholding {
     }
 }
 
-/// Removes all votes from `message`. Returns false if the message is itself a vote.
+/// Removes all votes from `message`. Returns false if it is no reply, and had only votes.
 fn remove_votes(message: &mut Message) -> bool {
     if let Message::Votes(VoteMessage::Votes { votes, .. }) = message {
         votes.clear();
     }
-    !matches!(message, Message::Votes(VoteMessage::OwnVote { .. }))
+    !matches!(message, Message::Votes(message) if !message.get_votes().is_empty())
 }
 
 /// Offers bundles, manifests and other pools' bodies to all peers, but sends them to one only. Even

@@ -105,16 +105,10 @@ impl CheckpointWithholding {
     }
 
     fn record_votes(&mut self, message: &VoteMessage) {
-        match message {
-            VoteMessage::OwnVote {
-                subject: VoteSubject::Checkpoint(link),
-                vote,
-            } => self.votes.entry(*link).or_default().push(*vote),
-            VoteMessage::Votes {
-                subject: VoteSubject::Checkpoint(link),
-                votes,
-            } => self.votes.entry(*link).or_default().extend(votes),
-            _ => {}
+        if let VoteSubject::Checkpoint(link) = message.get_subject()
+            && !message.get_votes().is_empty()
+        {
+            (self.votes.entry(link).or_default()).extend(message.get_votes());
         }
     }
 

@@ -147,8 +147,9 @@ impl SigningAudit {
             Message::Votes(vote @ VoteMessage::OwnVote { .. }) => {
                 Hash32::digest(&codec::encode(vote))
             }
-            Message::Votes(VoteMessage::Votes { votes, .. }) => {
-                votes
+            Message::Votes(message) => {
+                message
+                    .get_votes()
                     .iter()
                     .for_each(|&vote| self.relayed_votes.push_front(vote));
                 return self.relayed_votes.truncate(MAX_RELAYED_VOTE_COUNT);
