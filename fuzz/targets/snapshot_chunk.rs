@@ -14,7 +14,7 @@ fn check_chunk(input: &[u8]) {
     let is_accepted = |bytes: &[u8]| {
         let result = old.apply_difference(bytes, &dictionary, new.compute_hash());
         result
-            .inspect(|(chunk, _)| assert!(chunk.iter_outputs().eq(new.iter_outputs())))
+            .inspect(|chunk| assert!(chunk.iter_outputs().eq(new.iter_outputs())))
             .is_some()
     };
     is_accepted(&zstd::bulk::compress(input, 1).unwrap());

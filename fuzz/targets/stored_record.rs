@@ -28,7 +28,7 @@ fn check_record(input: &[u8]) -> Option<()> {
             let restored = AppliedBlock::restore(
                 &FIXTURE.network.config,
                 summary,
-                block.ledger.iter_outputs(),
+                &block.ledger,
             );
             assert_eq!(restored.ok()?.state_hash, block.state_hash);
         }

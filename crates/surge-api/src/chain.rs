@@ -7,7 +7,7 @@ use lru::LruCache;
 use serde::Deserialize;
 use surge_consensus::{AppliedBlock, BlockHash, Height};
 use surge_ledger::{
-    LedgerState, Output, OutputReference, Slot, TransactionId, VerifiedTransaction,
+    LedgerState, Output, OutputReference, Slot, TransactionId, VerifiedTransaction, get_height,
 };
 use surge_protocol::{
     BranchView, ChainView, ConfirmedBlock, HistoryGap, SubmitError, TransactionLocation,
@@ -293,13 +293,39 @@ impl<'a> Chain<'a> {
         Ok(ids)
     }
 
-    /// Returns the block that has a transaction or a genesis entry, if the node has indexed it.
-    pub fn find_block_hash(&self, id: &TransactionId) -> ApiResult<Option<BlockHash>> {
-        let height = match self.state.genesis.get_output(&id.get_output_reference(0)) {
-            Some(_) => Some(0),
-            None => self.locate_transaction(id)?.map(|location| location.height),
-        };
-        height.map(|height| self.get_block_hash(height)).transpose()
+    /// Locates the transaction of an output. That of an unspent output may be in a skipped block.
+    pub fn locate_creator(
+        &self,
+        reference: &OutputReference,
+    ) -> ApiResult<Option<TransactionLocation>> {
+        let id = &reference.transaction_id;
+        if self.state.config.is_genesis_transaction(id) {
+            return Ok(Some(TransactionLocation {
+                height: 0,
+                index: 0,
+            }));
+        }
+        Ok(self.locate_transaction(id)?.or_else(|| {
+            let position = self.view.confirmed.ledger.get_position(reference)?;
+            Some(TransactionLocation {
+                height: get_height(position),
+                index: u64::from_be_bytes(position) as u32,
+            })
+        }))
+    }
+
+    /// Returns the block that has created an output, if the node knows its header.
+    pub fn find_block_hash(&self, reference: &OutputReference) -> ApiResult<Option<BlockHash>> {
+        match self
+            .locate_creator(reference)?
+            .map(|location| location.height)
+        {
+            Some(height) if self.gap.contains(height) => Ok(self
+                .store
+                .get_block(height)?
+                .map(|record| record.block.hash)),
+            height => height.map(|height| self.get_block_hash(height)).transpose(),
+        }
     }
 
     /// Returns a transaction of the chain.

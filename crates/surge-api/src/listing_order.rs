@@ -1,7 +1,7 @@
 //! Serves a page of outputs only if it has the same items as that page of the chain order.
 //!
 //! A page is an offset into a list, so pages form one list only if all of them have one order,
-//! whichever node serves them and whenever. After a snapshot sync, a node lacks the chain order among
+//! whichever node serves them and whenever. After a snapshot sync by an earlier release, a node lacks the chain order among
 //! the outputs of the skipped blocks. Those are adjacent in every list, so the node knows each page
 //! that neither starts nor ends among them.
 //!

@@ -65,8 +65,9 @@ pub use stake::{
 };
 pub use state::{
     AddressDictionary, BatchContext, BatchRecord, BloomFilter, CreatedOutput, FilterKey,
-    IndexedSet, Lane, LedgerBatch, LedgerDiff, LedgerState, LedgerSummary, OutputChunk, OutputKey,
-    OutputSet, OutputTable, TransactionIdSet,
+    IndexedSet, Lane, LedgerBatch, LedgerDiff, LedgerState, LedgerSummary, OutputChunk,
+    OutputHashes, OutputKey, OutputSet, OutputTable, Position, TransactionIdSet, get_height,
+    get_position,
 };
 pub use surge_plutus::{CostModel, ExUnits, Language};
 pub use transaction::{

@@ -56,6 +56,8 @@ pub struct Rules {
     pub has_endorsed_timing: bool,
     /// A bundle may state its origin's wait and fee floor.
     pub has_queue_reports: bool,
+    /// The state hash covers the position in the chain of each new output.
+    pub has_hashed_positions: bool,
     /// Plutus V1 scripts run, and may be witnesses. Otherwise an EB is invalid if one of its bundles
     /// has such a witness, even in a transaction that it does not select.
     pub has_plutus_v1: bool,
@@ -89,6 +91,7 @@ impl Rules {
 
             has_endorsed_timing: version >= ProtocolVersion::V5,
             has_queue_reports: version >= ProtocolVersion::V5,
+            has_hashed_positions: version >= ProtocolVersion::V5,
             has_plutus_v1: version >= ProtocolVersion::V5,
         }
     }

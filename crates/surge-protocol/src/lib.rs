@@ -59,9 +59,10 @@ pub use node::Node;
 pub use notification::Notification;
 pub use problem::{HistorySource, IsolationCause, Problem, StallCause};
 pub use store::{
-    Admission, AdmissionStatus, BlockData, ConfirmedBlock, ConfirmedEb, Expiry, HistoryGap,
-    NO_EXPIRY_SLOT, Object, ObjectKey, ReadError, ReadResult, Record, RecoveredState, SignedKind,
-    SnapshotImport, Store, TransactionLocation, ValidityConditions, WriteTicket, get_sync_interval,
+    Admission, AdmissionStatus, BlockData, ChunkKey, ConfirmedBlock, ConfirmedEb, Expiry,
+    HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey, ReadError, ReadResult, Record, RecoveredState,
+    SignedKind, SnapshotImport, Store, TransactionLocation, ValidityConditions, WriteTicket,
+    get_sync_interval, load_staged_outputs,
 };
 pub use sync::readiness::Readiness;
 pub use view::{BranchView, ChainPoint, ChainView};

@@ -1,6 +1,7 @@
 //! What the state machine writes to disk, and how jobs read it back.
 
 mod history_gap;
+mod staged_chunks;
 mod stored_blocks;
 
 use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
@@ -12,9 +13,12 @@ use surge_consensus::{
     CheckpointCertificate, EbHash, Header, Height, Manifest, ValidatedEb, VerifiedBundle,
 };
 use surge_crypto::Hash32;
-use surge_ledger::{Coin, OutputReference, Slot, TransactionId, restore_transaction};
+use surge_ledger::{
+    Coin, OutputHashes, OutputReference, OutputSet, Slot, TransactionId, restore_transaction,
+};
 
 pub use self::history_gap::{BlockData, HistoryGap, SnapshotImport};
+pub use self::staged_chunks::{ChunkKey, load_staged_outputs};
 
 /// Returns the least time between the start of a sync and that of the next one, which a write asks
 /// for. A write to an idle disk is synced at once, and a busy disk groups the writes of this interval.
@@ -160,6 +164,10 @@ pub enum Record {
     /// The next confirmed blocks. The store indexes them without their transactions, adds them to
     /// its [`HistoryGap`] and replaces its ledger state. Their bodies were written earlier.
     SnapshotImport(Arc<SnapshotImport>),
+    /// A chunk of the snapshot that the node downloads. The store may lose it.
+    StageChunk(ChunkKey, Bytes),
+    /// Deletes every [`Record::StageChunk`]. A [`Record::SnapshotImport`] does that too.
+    DeleteStagedChunks,
     /// Indexes the transactions of the first block of the [`HistoryGap`], deletes their admissions
     /// and removes the block from the gap. Ignored for any other block.
     IndexSnapshotBlock(BlockData),
@@ -323,6 +331,16 @@ pub trait Store: Send + Sync {
 
     /// Returns the [`Record::Finalized`] with the greatest source height up to `max_height`.
     fn get_finality_proof(&self, max_height: Height) -> ReadResult<Option<CheckpointCertificate>>;
+
+    fn list_staged_chunks(&self) -> ReadResult<Vec<ChunkKey>>;
+
+    /// A chunk that does not match the hash in `key` is absent.
+    fn get_staged_chunk(&self, key: &ChunkKey) -> ReadResult<Option<Bytes>>;
+
+    /// Returns the UTxO set of the staged chunks with `keys`, whose outputs have `hashes`. It serves
+    /// only for a [`Record::SnapshotImport`].
+    fn open_staged_outputs(&self, keys: &[ChunkKey], hashes: OutputHashes)
+    -> ReadResult<OutputSet>;
 }
 
 /// Reads a bundle without verifying its signatures again, which is most of the work of a restart.

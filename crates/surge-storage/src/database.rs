@@ -6,12 +6,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use surge_consensus::{ChainConfig, CheckpointCertificate, Genesis, Height};
-use surge_ledger::TransactionId;
+use surge_ledger::{OutputHashes, OutputSet, TransactionId};
 use surge_protocol::{
-    Admission, AdmissionStatus, ConfirmedBlock, Expiry, HistoryGap, Object, ObjectKey, ReadError,
-    ReadResult, Record, RecoveredState, Store, TransactionLocation,
+    Admission, AdmissionStatus, ChunkKey, ConfirmedBlock, Expiry, HistoryGap, Object, ObjectKey,
+    ReadError, ReadResult, Record, RecoveredState, Store, TransactionLocation,
 };
 
 use crate::committed_ebs::FileChange;
@@ -147,6 +148,7 @@ impl Database {
                             });
                     }
                     Record::IndexSnapshotBlock(_) => writer.outputs.request_update(),
+                    Record::SnapshotImport(_) => writer.tables.staged_chunks.remove_all()?,
                     // Only now, so that the file cannot survive a crash that loses its bundles.
                     Record::CommittedEb { height, id, eb } => writer
                         .committed_ebs
@@ -248,5 +250,23 @@ impl Store for Database {
 
     fn get_finality_proof(&self, max_height: Height) -> ReadResult<Option<CheckpointCertificate>> {
         self.read_or_log(|reader| reader.get_finality_proof(max_height))
+    }
+
+    fn list_staged_chunks(&self) -> ReadResult<Vec<ChunkKey>> {
+        self.read_or_log(|reader| reader.tables.staged_chunks.list_keys())
+    }
+
+    fn get_staged_chunk(&self, key: &ChunkKey) -> ReadResult<Option<Bytes>> {
+        self.read_or_log(|reader| reader.tables.staged_chunks.read_chunk(key))
+    }
+
+    fn open_staged_outputs(
+        &self,
+        keys: &[ChunkKey],
+        hashes: OutputHashes,
+    ) -> ReadResult<OutputSet> {
+        let table =
+            self.read_or_log(|reader| Ok(reader.tables.staged_chunks.clone().open_table(keys)))?;
+        Ok(OutputSet::from_hashed_table(table, hashes))
     }
 }

@@ -40,6 +40,7 @@ mod schema;
 mod script_outcomes;
 mod spenders;
 mod spent_outputs;
+mod staged_chunks;
 mod transaction_ids;
 mod worker;
 mod writer;

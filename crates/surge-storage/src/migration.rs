@@ -17,13 +17,13 @@ use fjall::Keyspace;
 use itertools::Itertools;
 use surge_consensus::{ChainSummary, Height};
 use surge_crypto::codec;
-use surge_ledger::{Output, OutputReference, OutputSet};
+use surge_ledger::{Output, OutputReference, OutputSet, get_position};
 
 use crate::directory::sync_parent;
 use crate::error::{Result, StorageError};
 use crate::frame::read_frame;
 use crate::locations::{read_location, write_locations};
-use crate::outputs::{OutputFiles, OutputOrder, Progress, Version, apply_updates, get_position};
+use crate::outputs::{OutputFiles, OutputOrder, Progress, Version, apply_updates};
 use crate::reader::{Reader, require};
 use crate::recovery::{Opener, get_summary_height, restore_block};
 use crate::runs::{RunBuilder, RunDirectory, RunList};
@@ -120,7 +120,8 @@ impl Opener {
                 Version {
                     progress: Progress {
                         height: read_frame(file)?,
-                        unpositioned_heights: gap_start.unwrap_or(height + 1)..height + 1,
+                        unindexed_heights: gap_start.unwrap_or(height + 1)..height + 1,
+                        has_positions: None,
                     },
                     table: files.create_empty_table(true),
                     locations: RunList::default(),

@@ -14,7 +14,7 @@ use crate::directory::{Directory, set_directory_aside};
 use crate::error::{Result, StorageError};
 use crate::indexing::index_block;
 use crate::migration::prepare_migration;
-use crate::outputs::{OutputFiles, OutputStore, Version, get_position};
+use crate::outputs::{OutputFiles, OutputStore, Version};
 use crate::reader::{CorruptionFlag, Reader, require};
 use crate::replica::Replica;
 use crate::schema::{MARKER_PREFIX, Prefix, Tables, get_header_key, get_marker_key};
@@ -130,7 +130,7 @@ impl Opener {
             let files = OutputFiles::new(path, self.create_corruption_flag())?;
             let version = Version {
                 progress: Default::default(),
-                table: files.import_outputs(genesis, false, |_| Ok(get_position(0, 0)))?,
+                table: files.import_outputs(genesis, false)?,
                 locations: Default::default(),
             };
             files.commit_manifest(&(&version).into())

@@ -17,6 +17,7 @@ use crate::damaged_objects::insert_damage_marker;
 use crate::engine::{Engine, LEVEL_0_TABLE_COUNT, MEMTABLE_BYTES, repair_compaction};
 use crate::error::Result;
 use crate::locations::LocationIndex;
+use crate::staged_chunks::StagedChunks;
 use crate::transaction_ids::RebuiltIds;
 
 /// Size of the store's block cache. Most misses cost only a read from the kernel's page cache.
@@ -258,6 +259,7 @@ pub struct Tables {
     pub chain: Keyspace,
     pub locations: LocationIndex,
     pub rebuilt_ids: RebuiltIds,
+    pub staged_chunks: StagedChunks,
     /// Height range, shard and height to the inputs that the block spends.
     pub spenders: Keyspace,
     /// The state at the confirmed block.
@@ -302,6 +304,7 @@ impl Tables {
             chain: engine.keyspace("chain", create_options)?,
             locations: LocationIndex::default(),
             rebuilt_ids: RebuiltIds::default(),
+            staged_chunks: StagedChunks::new(store_path),
             store_path: store_path.into(),
             spenders: engine.keyspace("spenders", create_spender_options)?,
             ledger: engine.keyspace("ledger", create_blob_options)?,

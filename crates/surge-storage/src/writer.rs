@@ -153,6 +153,8 @@ impl<'a> BatchBuilder<'a> {
             Record::Confirm(block) => self.confirm_block(block)?,
             Record::SnapshotImport(import) => self.import_snapshot(import)?,
             Record::IndexSnapshotBlock(data) => self.index_skipped_block(data)?,
+            Record::StageChunk(key, bytes) => tables.staged_chunks.write_chunk(key, bytes)?,
+            Record::DeleteStagedChunks => tables.staged_chunks.remove_all()?,
             Record::Admission(admission) => self.add_admission(admission)?,
             Record::Header(header) if header.height <= self.writer.confirmed_height => {}
             Record::Header(header) => {

@@ -119,7 +119,7 @@ pub async fn list_asset_outputs(
             return Ok(None);
         };
         let descriptions = outputs.iter().map(|listed| {
-            let block = chain.find_block_hash(&listed.reference.transaction_id)?;
+            let block = chain.find_block_hash(&listed.reference)?;
             Ok(UnspentDescription {
                 output: describe_output(&listed.reference, &listed.output),
                 block: block.map(|hash| hash.to_string()).unwrap_or_default(),

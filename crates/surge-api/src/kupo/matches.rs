@@ -179,12 +179,15 @@ fn find_matches(chain: &Chain, pattern: Pattern, query: &MatchQuery) -> ApiResul
         let id = reference.transaction_id;
         let (location, created_at) = match creations.get(&id) {
             Some(creation) => *creation,
-            None => *creations
-                .entry(id)
-                .or_insert(locate_transaction(chain, id)?),
+            None => *creations.entry(id).or_insert(describe_location(
+                chain,
+                id,
+                chain.locate_creator(&reference)?,
+            )?),
         };
         let spent_at = spenders.get(&reference.index).map(|&transaction_id| {
-            let (_, point) = locate_transaction(chain, transaction_id)?;
+            let location = chain.locate_transaction(&transaction_id)?;
+            let (_, point) = describe_location(chain, transaction_id, location)?;
             ApiResult::Ok(Box::new(SpentAt {
                 point,
                 transaction_id,
@@ -232,17 +235,15 @@ fn list_transaction_outputs(
     Ok(outputs)
 }
 
-/// Locates a transaction of the chain. The entries of the genesis are in its block.
-fn locate_transaction(chain: &Chain, id: TransactionId) -> ApiResult<(TransactionLocation, Point)> {
-    let location = match chain.state.config.is_genesis_transaction(&id) {
-        true => TransactionLocation {
-            height: 0,
-            index: 0,
-        },
-        false => chain.locate_transaction(&id)?.ok_or_else(|| {
-            ApiError::unavailable(format!("this node has not indexed transaction {id} yet"))
-        })?,
-    };
+/// Adds the block's point to the `location` of transaction `id`, which is on the chain.
+fn describe_location(
+    chain: &Chain,
+    id: TransactionId,
+    location: Option<TransactionLocation>,
+) -> ApiResult<(TransactionLocation, Point)> {
+    let location = location.ok_or_else(|| {
+        ApiError::unavailable(format!("this node has not indexed transaction {id} yet"))
+    })?;
     let record = chain.get_cached_block(location.height)?;
     let point = Point {
         slot_no: record.slot(),

@@ -1,7 +1,8 @@
-//! Pages of outputs while a backfill corrects the order of the skipped blocks' outputs.
+//! Pages of outputs after a snapshot, before and during the backfill.
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use surge_ledger::{Address, AssetId, Credential, Output, OutputKey, OutputReference};
 use surge_protocol::{BlockData, Problem, testing::create_snapshot_import};
 
@@ -288,8 +289,11 @@ async fn a_backfilling_node_continues_a_listing_of_another_node_only_in_the_chai
     let complete = Fixture::start_with_blocks(&backfilling.skip_unconfirmed_blocks()).await;
     let check_page = async |path: String| {
         let expected = complete.try_get_rows(&path).await.unwrap();
-        let actual = backfilling.try_get_rows(&path).await;
-        assert!(actual.is_none_or(|rows| rows == expected), "{path}");
+        assert_eq!(
+            backfilling.try_get_rows(&path).await,
+            Some(expected),
+            "{path}"
+        );
     };
     let address = first.get_output(1).unwrap().address();
     tokio::join!(
@@ -339,23 +343,6 @@ async fn a_node_whose_backfill_has_stalled_serves_every_page_by_reference_like_a
 }
 
 #[tokio::test]
-async fn a_page_whose_chain_order_is_unknown_gets_503_with_a_header_under_every_prefix() {
-    let mut fixture = Fixture::start().await;
-    fixture.skip_payments();
-    fixture.set_problems([Problem::BackfillStalled(1)]);
-    let address = &fixture.network.wallet_address;
-    let responses = PREFIXES.map(|prefix| {
-        let path = format!("{prefix}/addresses/{address}/utxos?order=desc&count={PAGE_SIZE}");
-        fixture.begin_request(Method::GET, &path).send()
-    });
-    for response in futures_util::future::try_join_all(responses).await.unwrap() {
-        assert_eq!(response.status(), 503);
-        assert!(response.headers().contains_key("retry-after"));
-        assert!(response.headers().contains_key("surge-unknown-order"));
-    }
-}
-
-#[tokio::test]
 async fn a_second_stall_changes_no_page_of_an_earlier_block() {
     let mut fixture = Fixture::start().await;
     let blocks = fixture.skip_payments();
@@ -398,6 +385,20 @@ async fn the_provisional_order_of_a_store_of_format_2_starts_at_the_genesis() {
         order.get_unordered_heights(&fixture.database, fixture.view.tip())
     };
     assert_eq!(get_heights().unwrap(), 0..68);
+    let outputs = fixture.view.tip().ledger.iter_outputs();
+    let counts = outputs
+        .map(|(_, output)| output.address().to_string())
+        .counts();
+    let (address, _) = counts.into_iter().max_by_key(|(_, count)| *count).unwrap();
+    let responses = PREFIXES.map(|prefix| {
+        let path = format!("{prefix}/addresses/{address}/utxos?order=desc&count=1");
+        fixture.begin_request(Method::GET, &path).send()
+    });
+    for response in futures_util::future::try_join_all(responses).await.unwrap() {
+        assert_eq!(response.status(), 503);
+        assert!(response.headers().contains_key("retry-after"));
+        assert!(response.headers().contains_key("surge-unknown-order"));
+    }
     std::fs::write(order_path, [0xff; 64]).unwrap();
     assert_eq!(get_heights().unwrap(), 0..68);
 }
@@ -451,7 +452,7 @@ async fn pages_of_a_node_whose_backfill_has_stalled_form_one_list_with_the_chain
 }
 
 /// A ready node serves every page in the default order during a backfill.
-mod known_issues {
+mod default_order {
     use super::*;
 
     async fn require_page(
@@ -465,7 +466,7 @@ mod known_issues {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "a page in the default order gets 503")]
+
     async fn default_pages_under_one_block_form_one_list_across_a_stalled_backfill_and_a_restart() {
         let mut fixture = Fixture::start().await;
         let blocks = fixture.skip_payments();
@@ -484,7 +485,7 @@ mod known_issues {
 
     /// Mesh reads a 503 as an empty wallet.
     #[tokio::test]
-    #[should_panic(expected = "a page in the default order gets 503")]
+
     async fn default_pages_without_a_block_keep_the_order_of_their_first_page() {
         for prefix in ["/api/v0", "/pending/api/v0"] {
             let mut fixture = Fixture::start().await;
@@ -510,7 +511,7 @@ mod known_issues {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "a page in the default order gets 503")]
+
     async fn a_node_whose_backfill_has_stalled_serves_every_default_page() {
         let mut fixture = Fixture::start().await;
         let blocks = fixture.skip_payments();
@@ -524,7 +525,7 @@ mod known_issues {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "a page in the default order gets 503")]
+
     async fn a_second_stall_changes_no_default_page_of_an_earlier_block() {
         let mut fixture = Fixture::start().await;
         let blocks = fixture.skip_payments();

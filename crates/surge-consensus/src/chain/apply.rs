@@ -121,6 +121,13 @@ pub fn execute_block(
         }
         Err(error) => return Err(error),
     };
+    if block.context.parameters.rules().has_hashed_positions {
+        let eb_diffs = effects
+            .endorser_blocks
+            .iter()
+            .map(|applied| &applied.eb.diff);
+        (effects.ledger).hash_positions(&parent.ledger, eb_diffs.chain([&effects.body_diff]));
+    }
     let history_hash =
         is_deferred.then(|| parent.get_outcome().extend_history(parent.history_hash));
     Ok(Arc::new(AppliedBlock {
@@ -170,7 +177,8 @@ fn execute_header(
     );
     let ledger = parent
         .get_ledger_at(config, header.slot)
-        .record_block(&header.issuer());
+        .record_block(&header.issuer())
+        .begin_block(header.height);
     // The snapshot precedes the block's transactions, so all first blocks of an epoch on one
     // parent agree on it.
     if praos.next_validators.is_none() {

@@ -88,6 +88,11 @@ impl BlockSummary {
         self.state_hash
     }
 
+    /// Returns the summary of the ledger.
+    pub fn ledger(&self) -> &LedgerSummary {
+        &self.ledger
+    }
+
     /// Returns the keys of [`ChainSummary::snapshots`].
     pub fn snapshot_indexes(&self) -> &[u64] {
         &self.snapshot_indexes

@@ -350,7 +350,7 @@ fn a_follow_up_verifies_only_against_its_anchor() {
 
 fn restore_from_disk(network: &TestNetwork, block: &AppliedBlock) -> Arc<AppliedBlock> {
     let summary = codec::decode(&codec::encode(&block.get_summary())).unwrap();
-    AppliedBlock::restore(&network.config, summary, block.ledger.iter_outputs()).unwrap()
+    AppliedBlock::restore(&network.config, summary, &block.ledger).unwrap()
 }
 
 #[test]

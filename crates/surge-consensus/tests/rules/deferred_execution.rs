@@ -30,8 +30,7 @@ fn a_void_body_has_no_effect_and_leaves_its_endorser_block_committable_under_ver
     assert!(void.iter_manifests().eq([&announced.data.manifest]));
 
     let summary = codec::decode(&codec::encode(&void.get_summary())).unwrap();
-    let restored =
-        AppliedBlock::restore(&network.config, summary, void.ledger.iter_outputs()).unwrap();
+    let restored = AppliedBlock::restore(&network.config, summary, &void.ledger).unwrap();
     assert_eq!(restored.get_outcome(), void.get_outcome());
     let [child, restored_child] =
         [void, restored].map(|parent| network.extend_chain(&parent, content.clone()));
@@ -52,7 +51,7 @@ fn certified_eb_applies_although_the_committing_body_is_void() {
     assert!(void.iter_manifests().eq([&announced.data.manifest]));
 
     let summary = codec::decode(&codec::encode(&void.get_summary())).unwrap();
-    let restored = AppliedBlock::restore(&network.config, summary, void.ledger.iter_outputs());
+    let restored = AppliedBlock::restore(&network.config, summary, &void.ledger);
     assert_eq!(restored.unwrap().get_outcome(), void.get_outcome());
 }
 

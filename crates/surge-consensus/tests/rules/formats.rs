@@ -188,9 +188,7 @@ fn a_mutated_summary_never_restores_another_state() {
         .take(1_000)
         .flat_map(|bytes| codec::decode(&bytes))
     {
-        if let Ok(restored) =
-            AppliedBlock::restore(&network.config, summary, block.ledger.iter_outputs())
-        {
+        if let Ok(restored) = AppliedBlock::restore(&network.config, summary, &block.ledger) {
             assert_eq!(
                 codec::encode(&restored.get_summary()),
                 codec::encode(&block.get_summary())

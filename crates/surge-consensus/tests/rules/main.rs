@@ -14,6 +14,7 @@ mod endorser_blocks;
 mod formats;
 mod genesis;
 mod parameter_updates;
+mod positions;
 mod praos;
 mod retirement;
 mod timing;

@@ -78,12 +78,7 @@ fn observe_rates(stakes: &[u64], proposals: &[ParameterProposal], epochs: &[Epoc
     let mut rates = Vec::new();
     for epoch in epochs {
         let block = network.extend_chain(&tip, create_empty_content(epoch * SHORT_EPOCH_SLOTS));
-        tip = AppliedBlock::restore(
-            &network.config,
-            block.get_summary(),
-            block.ledger.iter_outputs(),
-        )
-        .unwrap();
+        tip = AppliedBlock::restore(&network.config, block.get_summary(), &block.ledger).unwrap();
         let parameters = &tip.praos.context().parameters;
         assert_eq!(
             parameters.ledger.fee_per_byte == 7,

@@ -56,8 +56,7 @@ fn chain_continues_after_every_pool_has_retired() {
             network.genesis_block.ledger.get_pool_stakes()
         );
         let block = network.extend_chain(&tip, create_empty_content(epoch * SHORT_EPOCH_SLOTS));
-        tip = AppliedBlock::restore(config, block.get_summary(), block.ledger.iter_outputs())
-            .unwrap();
+        tip = AppliedBlock::restore(config, block.get_summary(), &block.ledger).unwrap();
     }
 
     let successor = generate_pool(&[99; 32], 0);

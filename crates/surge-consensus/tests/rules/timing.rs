@@ -40,7 +40,7 @@ fn change_timing(version: ProtocolVersion) -> (TestNetwork, [Arc<AppliedBlock>; 
     let blocks = [0, 1, 2].map(|epoch| {
         let block = network.extend_chain(&tip, create_empty_content(epoch * EPOCH_SLOTS));
         let summary = codec::decode(&codec::encode(&block.get_summary())).unwrap();
-        tip = AppliedBlock::restore(&network.config, summary, block.ledger.iter_outputs()).unwrap();
+        tip = AppliedBlock::restore(&network.config, summary, &block.ledger).unwrap();
         tip.clone()
     });
     (network, blocks)

@@ -11,12 +11,15 @@ use foldhash::HashMap;
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::dict::{DecoderDictionary, EncoderDictionary};
 
+use super::position::split_value;
 use crate::EncodedOutput;
 
 /// About 65,000 addresses without a stake part. Further bytes are ignored.
 const MAX_DICTIONARY_BYTES: usize = 1_900_000;
 /// Bounds the memory of the count. Ids are random, so a frequent address is among the first.
 const MAX_COUNTED_ADDRESS_COUNT: usize = 400_000;
+/// Bounds the time of the count.
+const MAX_COUNTED_OUTPUT_COUNT: usize = 1_000_000;
 /// The tables of lower levels are too small to index the whole dictionary.
 const COMPRESSION_LEVEL: i32 = 9;
 
@@ -38,11 +41,12 @@ impl AddressDictionary {
         }
     }
 
-    /// Selects the most frequent addresses among those that several `outputs` have.
-    pub(super) fn from_outputs<'a>(outputs: impl Iterator<Item = Cow<'a, [u8]>>) -> Self {
+    /// Selects the most frequent addresses among those that several outputs have. Each of `values` is a
+    /// position and an output.
+    pub(super) fn from_values<'a>(values: impl Iterator<Item = Cow<'a, [u8]>>) -> Self {
         let mut counts: HashMap<Box<[u8]>, u32> = HashMap::default();
-        for output in outputs {
-            let address = EncodedOutput(&output).address_bytes();
+        for value in values.take(MAX_COUNTED_OUTPUT_COUNT) {
+            let address = EncodedOutput(split_value(&value).1).address_bytes();
             if let Some(count) = counts.get_mut(address) {
                 *count = count.saturating_add(1);
             } else if counts.len() < MAX_COUNTED_ADDRESS_COUNT {

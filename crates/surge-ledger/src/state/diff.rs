@@ -12,6 +12,7 @@ use super::filter::{BloomFilter, FilterKey};
 use super::indexed_set::{IndexedSet, release_capacity};
 use super::output_key::{KeyIndex, OutputKey};
 use super::output_list::get_range;
+use super::position::{Position, advance_position};
 use crate::write_set::TransactionWrites;
 use crate::{Coin, Credential, Output, OutputReference, TransactionId, Work, parallel};
 
@@ -20,6 +21,9 @@ const MIN_TRANSACTIONS_PER_THREAD: usize = 1_024;
 
 /// Transaction ids in ledger order.
 pub type TransactionIdSet = IndexedSet<TransactionId>;
+
+/// The new value of a reference; `None` removes it.
+pub(super) type LayerUpdate<'a> = (OutputReference, Option<(Position, CreatedOutput<'a>)>);
 
 /// The effect of a batch of transactions, without their bytes.
 ///
@@ -180,15 +184,25 @@ impl LedgerDiff {
         Some(Some(self.outputs.get(self.find_output_index(reference)?)))
     }
 
-    /// Iterates over the diff's effects. Of two on one reference, the first prevails.
+    /// Returns the index of the transaction that creates `reference`.
+    pub(super) fn find_creator_index(&self, reference: &OutputReference) -> Option<usize> {
+        self.find_output_index(reference)?;
+        self.transaction_ids.get_index_of(&reference.transaction_id)
+    }
+
+    /// Iterates over the diff's effects, if its first transaction has `first_position`. Of two on one
+    /// reference, the first prevails.
     pub(super) fn iter_updates(
         &self,
-    ) -> impl Iterator<Item = (OutputReference, Option<CreatedOutput<'_>>)> {
+        first_position: Position,
+    ) -> impl Iterator<Item = LayerUpdate<'_>> {
         let removals = self.inputs.iter().map(|reference| (*reference, None));
-        removals.chain(
-            self.iter_outputs()
-                .map(|(_, reference, output)| (reference, Some(output))),
-        )
+        removals.chain(self.iter_outputs().map(move |(index, reference, output)| {
+            (
+                reference,
+                Some((advance_position(first_position, index), output)),
+            )
+        }))
     }
 
     pub(super) fn count_updates(&self) -> usize {
@@ -201,7 +215,7 @@ impl LedgerDiff {
             // A lookup probes over a hundred layers, so each has half the usual density.
             let mut filter = BloomFilter::new(self.count_updates().saturating_mul(2));
             filter.extend(
-                self.iter_updates()
+                self.iter_updates(Position::default())
                     .map(|(reference, _)| FilterKey::new(&reference)),
             );
             filter

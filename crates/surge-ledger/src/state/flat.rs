@@ -8,10 +8,11 @@ use imbl::OrdMap;
 use itertools::Itertools;
 use surge_crypto::Hash32;
 
-use super::diff::OutputTotals;
+use super::OutputTable;
+use super::diff::{LayerUpdate, OutputTotals};
 use super::output_map::OutputMap;
+use super::position::{Position, split_value};
 use super::prefetch::prefetch_output;
-use super::{CreatedOutput, OutputTable};
 use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, TransactionId};
 
 /// Stands in the map for an output that the table may have, and that is spent.
@@ -22,7 +23,7 @@ const ITERATION_STEP_COUNT: usize = 4_096;
 /// Clones share structure.
 #[derive(Clone, Default)]
 pub(super) struct FlatUtxo {
-    /// Takes precedence over `table`.
+    /// Takes precedence over `table`. A value is the position of an output, and then its CBOR.
     pub map: OutputMap,
     /// The lovelace that `map` adds, by stake credential and modulo 2^64. No entry is zero.
     stake: OrdMap<Credential, Coin>,
@@ -59,12 +60,21 @@ impl FlatUtxo {
         entry: Option<EncodedOutput>,
     ) -> Option<Output> {
         match entry {
-            Some(output) => (output.0 != TOMBSTONE.0).then(|| output.to_output()),
+            Some(value) => {
+                (value.0 != TOMBSTONE.0).then(|| Output::from_stored_bytes(split_value(value.0).1))
+            }
             None => self.table.as_ref()?.get_output(reference),
         }
     }
 
-    /// Iterates in ascending order over the encoded outputs that are not below `start`.
+    pub fn get_position(&self, reference: &OutputReference) -> Option<Position> {
+        match self.map.get(reference) {
+            Some(value) => value.0.first_chunk().copied(),
+            None => self.table.as_ref()?.get_position(reference),
+        }
+    }
+
+    /// Iterates in ascending order over the positions and the CBOR of the outputs that are not below `start`.
     pub fn iter_from(
         &self,
         start: OutputReference,
@@ -93,25 +103,31 @@ impl FlatUtxo {
     }
 
     /// Iterates in ascending order of reference.
-    pub fn into_outputs(self) -> impl Iterator<Item = (OutputReference, Output)> {
+    pub fn into_outputs(self) -> impl Iterator<Item = (OutputReference, Position, Output)> {
         let mut cursor = Some(OutputReference::default());
         let read_step = move || {
             let mut entries = self.iter_from(cursor?);
             let step = entries.by_ref().take(ITERATION_STEP_COUNT);
-            let step = Vec::from_iter(
-                step.map(|(reference, bytes)| (reference, Output::from_stored_bytes(&bytes))),
-            );
+            let step = Vec::from_iter(step.map(|(reference, value)| {
+                let (position, bytes) = split_value(&value);
+                (reference, position, Output::from_stored_bytes(bytes))
+            }));
             cursor = entries.next().map(|(reference, _)| reference);
             Some(step)
         };
         iter::from_fn(read_step).flatten()
     }
 
-    pub fn apply_updates(&mut self, updates: &[(OutputReference, Option<CreatedOutput>)]) {
+    pub fn apply_updates(&mut self, updates: &[LayerUpdate]) {
         let removal = self.table.as_ref().map(|_| TOMBSTONE);
         let decompressed: Vec<_> = updates
             .iter()
-            .map(|(reference, output)| (*reference, output.map(CreatedOutput::decompress)))
+            .map(|(reference, output)| {
+                (
+                    *reference,
+                    output.map(|(position, output)| [&position[..], &output.decompress()].concat()),
+                )
+            })
             .collect();
         let updates = decompressed.iter().map(|(reference, bytes)| {
             (*reference, bytes.as_deref().map(EncodedOutput).or(removal))

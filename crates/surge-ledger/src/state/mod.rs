@@ -12,6 +12,7 @@ mod indexed_set;
 mod output_key;
 mod output_list;
 mod output_map;
+mod position;
 mod prefetch;
 mod shared_view;
 mod summary;
@@ -29,8 +30,10 @@ pub use diff::{LedgerDiff, TransactionIdSet};
 pub use filter::{BloomFilter, FilterKey};
 pub use indexed_set::IndexedSet;
 pub use output_key::OutputKey;
-pub use summary::{LedgerSummary, OutputSet};
-use surge_crypto::{Hash32, LatticeHash};
+use position::advance_position;
+pub use position::{Position, PositionHash, get_height, get_position};
+pub use summary::{LedgerSummary, OutputHashes, OutputSet};
+use surge_crypto::{Hash32, LatticeHash, codec};
 pub use table::OutputTable;
 use utxo::UtxoSet;
 
@@ -46,6 +49,10 @@ use crate::{
 pub struct LedgerState {
     utxo: Arc<UtxoSet>,
     utxo_hash: Arc<LatticeHash>,
+    /// `None` until a block hashes its positions.
+    position_hash: Option<Arc<PositionHash>>,
+    /// The position of the next transaction. It is no part of the state hash.
+    next_position: Position,
     /// Collected fees that no epoch transition has distributed yet.
     fees: Coin,
     stake: Arc<StakeState>,
@@ -85,13 +92,19 @@ impl LedgerState {
         Self::from_output_set(outputs.into_iter().into())
     }
 
-    /// A commitment to the whole state, independent of the history that led to it.
+    /// A commitment to the whole state.
     pub fn state_hash(&self) -> Hash32 {
         let (utxo, stake) = (self.utxo_hash.digest(), self.stake.compute_hash());
-        Hash32::digest_parts(
+        let hash = Hash32::digest_parts(
             "surge/ledger-state/v1",
             &[utxo.as_ref(), stake.as_ref(), &self.fees.to_be_bytes()],
-        )
+        );
+        self.position_hash.as_ref().map_or(hash, |positions| {
+            Hash32::digest_parts(
+                "surge/ledger-state/v2",
+                &[hash.as_ref(), &codec::encode(&**positions)],
+            )
+        })
     }
 
     /// Returns the output at `reference` if it is unspent.
@@ -107,6 +120,14 @@ impl LedgerState {
 
     /// Returns all unspent outputs in ascending order of reference.
     pub fn iter_outputs(&self) -> impl Iterator<Item = (OutputReference, Output)> + use<> {
+        self.iter_positioned_outputs()
+            .map(|(reference, _, output)| (reference, output))
+    }
+
+    /// Like [`Self::iter_outputs`], with the position of each output's transaction.
+    pub fn iter_positioned_outputs(
+        &self,
+    ) -> impl Iterator<Item = (OutputReference, Position, Output)> + use<> {
         self.utxo.get_view().into_flat(drop).into_outputs()
     }
 
@@ -151,7 +172,8 @@ impl LedgerState {
     /// validate further transactions; its hash, pots and stake are not those of any chain.
     pub fn assume_diff(&self, diff: &Arc<LedgerDiff>) -> Self {
         let mut state = Self {
-            utxo: self.utxo.add_layer(diff),
+            utxo: self.utxo.add_layer(diff, self.next_position),
+            next_position: advance_position(self.next_position, diff.transaction_ids().len()),
             ..self.clone()
         };
         Arc::make_mut(&mut state.utxo_hash).add(&diff.totals.hash);

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 use std::ops::Range;
 
-use itertools::Either;
+use itertools::{Either, Itertools};
 
 use super::filter::HASHER;
 use super::{CreatedOutput, LedgerState};
@@ -143,8 +143,7 @@ fn hash_prefix(prefix: &[u8]) -> u32 {
 impl LedgerState {
     /// Iterates lazily over the unspent outputs that have `key`, in chain order or its reverse.
     ///
-    /// Outputs that are flattened in memory have no index and no recorded order. They are scanned,
-    /// and ordered by reference. A node with a store has none.
+    /// Outputs that are flattened in memory have no index, and are scanned. A node with a store has none.
     pub fn iter_references(
         &self,
         key: &OutputKey,
@@ -167,9 +166,12 @@ impl LedgerState {
             Some(table) => table.iter_references(key, unordered_heights, is_reversed),
             None => {
                 let outputs = view.base.clone().into_outputs();
-                let matching = outputs.filter(|(_, output)| key.matches_output(output));
+                let matching = outputs.filter(|(.., output)| key.matches_output(output));
+                let sorted = matching
+                    .map(|(reference, position, _)| (position, reference))
+                    .sorted_unstable();
                 Box::new(iter_in_direction(
-                    matching.map(|(reference, _)| reference).collect(),
+                    sorted.map(|(_, reference)| reference).collect(),
                     is_reversed,
                 ))
             }

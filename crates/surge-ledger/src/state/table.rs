@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::flat::FlatUtxo;
-use super::{LedgerState, OutputKey};
+use super::{LedgerState, OutputKey, Position, get_height};
 use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, TransactionId};
 
 /// An immutable UTxO set. Outputs are their CBOR, exactly as it was stored.
@@ -14,7 +14,8 @@ use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, Transactio
 pub trait OutputTable: Send + Sync {
     fn get_output(&self, reference: &OutputReference) -> Option<Output>;
 
-    /// Iterates in ascending order over the outputs from `start` to the last one of `last_id`.
+    /// Iterates in ascending order over the outputs from `start` to the last one of `last_id`. A value
+    /// is the position of an output, and then its CBOR.
     fn iter_outputs(
         &self,
         start: OutputReference,
@@ -33,9 +34,9 @@ pub trait OutputTable: Send + Sync {
     /// Returns the heights of the blocks among whose outputs the chain order is not known yet.
     fn get_unpositioned_heights(&self) -> Range<u64>;
 
-    /// Returns the height of the block that created an output. For an output of the blocks at
-    /// [`Self::get_unpositioned_heights`], it may be any of those heights.
-    fn get_creation_height(&self, reference: &OutputReference) -> Option<u64>;
+    /// Returns the position of an output. For one of the blocks at [`Self::get_unpositioned_heights`],
+    /// it may be any position in those blocks.
+    fn get_position(&self, reference: &OutputReference) -> Option<Position>;
 
     /// Returns whether [`Self::iter_references`] avoids reading every output. A store builds the
     /// index for that after its first query.
@@ -68,8 +69,8 @@ impl LedgerState {
     ) -> bool {
         !unordered_heights.is_empty()
             && (self.utxo.get_view().base.table)
-                .and_then(|table| table.get_creation_height(reference))
-                .is_some_and(|height| unordered_heights.contains(&height))
+                .and_then(|table| table.get_position(reference))
+                .is_some_and(|position| unordered_heights.contains(&get_height(position)))
     }
 
     /// Makes this state and its descendants read from `table`, which must hold exactly this state's

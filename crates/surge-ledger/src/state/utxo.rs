@@ -9,9 +9,11 @@ use std::sync::{Arc, OnceLock};
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 
+use super::diff::LayerUpdate;
 use super::filter::FilterKey;
 use super::flat::FlatUtxo;
 use super::output_map::sort_updates;
+use super::position::{Position, advance_position};
 use super::shared_view::SharedView;
 use super::{CreatedOutput, LedgerDiff};
 use crate::{Coin, Credential, Output, OutputReference, TransactionId};
@@ -29,6 +31,7 @@ enum Representation {
     Layered {
         parent: Arc<UtxoSet>,
         diff: Arc<LedgerDiff>,
+        first_position: Position,
     },
 }
 
@@ -69,32 +72,44 @@ impl UtxoSet {
             .map_or_else(create_view, |view| view.get_or_init(create_view).clone())
     }
 
-    /// Returns the set after `diff`.
-    pub fn add_layer(self: &Arc<Self>, diff: &Arc<LedgerDiff>) -> Arc<Self> {
+    /// Returns the set after `diff`, whose first transaction has `first_position`.
+    pub fn add_layer(
+        self: &Arc<Self>,
+        diff: &Arc<LedgerDiff>,
+        first_position: Position,
+    ) -> Arc<Self> {
         if diff.transaction_ids().is_empty() {
             return self.clone();
         }
         Self::with_representation(Representation::Layered {
             parent: self.clone(),
             diff: diff.clone(),
+            first_position,
         })
     }
 
     /// Collects the layers, so that lookups take no lock.
     pub fn get_view(&self) -> UtxoView {
-        let mut diffs = Vec::new();
+        let (mut diffs, mut first_positions) = (Vec::new(), Vec::new());
         let mut representation = self.representation.read().clone();
         loop {
             match representation {
                 Representation::Root(root) => {
                     diffs.extend(root.diffs);
+                    first_positions.extend(root.first_positions);
                     return UtxoView {
                         diffs,
+                        first_positions,
                         base: root.base,
                     };
                 }
-                Representation::Layered { parent, diff } => {
+                Representation::Layered {
+                    parent,
+                    diff,
+                    first_position,
+                } => {
                     diffs.push(diff);
+                    first_positions.push(first_position);
                     representation = parent.representation.read().clone();
                 }
             }
@@ -151,14 +166,16 @@ impl Drop for UtxoSet {
 pub(super) struct UtxoView {
     /// Newest first.
     pub diffs: Vec<Arc<LedgerDiff>>,
+    /// Parallel to `diffs`: the position of the first transaction.
+    first_positions: Vec<Position>,
     pub base: FlatUtxo,
 }
 
 impl From<FlatUtxo> for UtxoView {
     fn from(base: FlatUtxo) -> Self {
         Self {
-            diffs: Vec::new(),
             base,
+            ..Self::default()
         }
     }
 }
@@ -176,6 +193,21 @@ impl UtxoView {
             Some(effect) => effect.is_some(),
             None => self.base.get_output(reference).is_some(),
         }
+    }
+
+    /// Returns the position of an output that is known to be unspent.
+    #[expect(clippy::indexing_slicing, reason = "the two lists are parallel")]
+    pub fn get_position(&self, reference: &OutputReference) -> Option<Position> {
+        let key = FilterKey::new(reference);
+        let mut layers =
+            (self.diffs.iter().enumerate()).filter(|(_, diff)| diff.get_filter().may_contain(key));
+        let layered = layers.find_map(|(layer_index, diff)| {
+            Some(advance_position(
+                self.first_positions[layer_index],
+                diff.find_creator_index(reference)?,
+            ))
+        });
+        layered.or_else(|| self.base.get_position(reference))
     }
 
     pub fn is_spent_by_layer(&self, reference: &OutputReference) -> bool {
@@ -261,7 +293,9 @@ impl UtxoView {
     pub fn into_flat(mut self, report_step: impl Fn(Self)) -> FlatUtxo {
         let mut remaining = &self.diffs[..];
         while !remaining.is_empty() {
-            for step in take_oldest_updates(&mut remaining).chunks(UPDATES_PER_STEP) {
+            for step in
+                take_oldest_updates(&mut remaining, &self.first_positions).chunks(UPDATES_PER_STEP)
+            {
                 self.base.apply_updates(step);
                 report_step(self.clone());
             }
@@ -281,7 +315,8 @@ impl UtxoView {
 )]
 fn take_oldest_updates<'a>(
     diffs: &mut &'a [Arc<LedgerDiff>],
-) -> Vec<(OutputReference, Option<CreatedOutput<'a>>)> {
+    first_positions: &[Position],
+) -> Vec<LayerUpdate<'a>> {
     let (mut start, mut update_count) = (diffs.len(), 0);
     while let Some(diff) = diffs[..start].last()
         && (update_count == 0 || update_count + diff.count_updates() <= MAX_UPDATES_PER_PASS)
@@ -292,7 +327,8 @@ fn take_oldest_updates<'a>(
     let oldest;
     (*diffs, oldest) = diffs.split_at(start);
     let mut updates = Vec::with_capacity(update_count);
-    updates.extend(oldest.iter().flat_map(|diff| diff.iter_updates()));
+    let layers = iter::zip(oldest, &first_positions[start..]);
+    updates.extend(layers.flat_map(|(diff, position)| diff.iter_updates(*position)));
     sort_updates(&mut updates);
     updates
 }

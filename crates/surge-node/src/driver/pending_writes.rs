@@ -51,6 +51,7 @@ fn count_payload_bytes(record: &Record) -> usize {
             Object::Bundle(bundle) => bundle.size() as usize,
         },
         Record::Admission(admission) => admission.bytes.len(),
+        Record::StageChunk(_, bytes) => bytes.len(),
         _ => 0,
     }
 }

@@ -212,7 +212,10 @@ fn create_execution_job(
 
 fn estimate_input_cost(input: &EbInput) -> Duration {
     match input {
-        EbInput::Validated(eb) => cost::COMMIT_TRANSACTION * eb.diff.transaction_ids().len() as u32,
+        EbInput::Validated(eb) => {
+            (cost::COMMIT_TRANSACTION + cost::HASH_POSITIONS)
+                * eb.diff.transaction_ids().len() as u32
+        }
         EbInput::WriteSet(write_set) => {
             cost::APPLY_WRITES * write_set.manifest.count_transactions() as u32
         }

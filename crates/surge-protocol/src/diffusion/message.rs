@@ -85,6 +85,7 @@ impl crate::VersionedMessage for DiffusionMessage {
             {
                 WireVersion::V6
             }
+            Self::Snapshot(_) => WireVersion::V6,
             _ => WireVersion::V5,
         }
     }

@@ -13,6 +13,8 @@ pub const SELECT_TRANSACTION: Duration = Duration::from_micros(7);
 pub const APPLY_TRANSACTION: Duration = Duration::from_micros(10);
 /// Committing a validated transaction. Its inputs are rarely looked up again.
 pub const COMMIT_TRANSACTION: Duration = Duration::from_nanos(300);
+/// Looking up and hashing the positions of a committed transaction's inputs and outputs.
+pub const HASH_POSITIONS: Duration = Duration::from_micros(5);
 /// Expanding, hashing and applying one transaction of a write set.
 pub const APPLY_WRITES: Duration = Duration::from_micros(15);
 /// Computing a write set segment from stored bundles.

@@ -300,7 +300,11 @@ fn get_covered_height(finality: &Finality) -> Height {
 fn create_demand(chain: &Chain, targets: Vec<ChainPoint>) -> Demand {
     let base = chain.view().tip().clone();
     Demand {
-        snapshot: Some(SnapshotDemand { targets, base }),
+        snapshot: Some(SnapshotDemand {
+            preferred: targets[0],
+            targets,
+            base,
+        }),
         ..Demand::default()
     }
 }

@@ -9,17 +9,18 @@ use std::{
     },
 };
 
+use bytes::Bytes;
 use surge_consensus::{
     AnnouncementId, AppliedBlock, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink,
     Header, Height, ValidatedEb, VoteSubject, testing::TestNetwork, verify_snapshot_blocks,
 };
 use surge_crypto::Hash32;
-use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
+use surge_ledger::{OutputHashes, OutputSet, Slot, TransactionId, VerifiedTransaction};
 
 use crate::{
-    Admission, AdmissionStatus, ConfirmedBlock, HistoryGap, Job, JobContext, JobResult,
+    Admission, AdmissionStatus, ChunkKey, ConfirmedBlock, HistoryGap, Job, JobContext, JobResult,
     NO_EXPIRY_SLOT, Object, ObjectKey, ReadError, ReadResult, Record, SnapshotImport, Store,
-    TransactionLocation,
+    TransactionLocation, load_staged_outputs,
 };
 
 /// A [`Store`] whose contents a test can read and change. It keeps the headers of confirmed blocks,
@@ -32,6 +33,7 @@ pub struct MemoryStore {
     pub committed_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
     pub backfill_heights: Range<Height>,
     pub history_gap: HistoryGap,
+    pub staged_chunks: BTreeMap<ChunkKey, Bytes>,
     pub confirmed_blocks: BTreeMap<Height, ConfirmedBlock>,
     pub locations: BTreeMap<TransactionId, TransactionLocation>,
     pub admissions: BTreeMap<TransactionId, Admission>,
@@ -85,10 +87,13 @@ impl MemoryStore {
                 Record::BackfillHeights(heights) => self.backfill_heights = heights,
                 Record::SnapshotImport(import) => {
                     self.history_gap.add_snapshot_import(&import);
+                    self.staged_chunks.clear();
                     let entries = import.iter_entries();
                     self.confirmed_blocks
                         .extend(entries.map(|(block, entry)| (block.header.height, entry)));
                 }
+                Record::StageChunk(key, bytes) => _ = self.staged_chunks.insert(key, bytes),
+                Record::DeleteStagedChunks => self.staged_chunks.clear(),
                 Record::IndexSnapshotBlock(data) => {
                     assert!(self.history_gap.remove_first(data.height));
                     let transactions = data.list_transactions();
@@ -182,6 +187,18 @@ impl Store for MemoryStore {
             .filter(|_| !self.locations.contains_key(id)))
     }
 
+    fn list_staged_chunks(&self) -> ReadResult<Vec<ChunkKey>> {
+        Ok(self.staged_chunks.keys().copied().collect())
+    }
+
+    fn get_staged_chunk(&self, key: &ChunkKey) -> ReadResult<Option<Bytes>> {
+        Ok(self.staged_chunks.get(key).cloned())
+    }
+
+    fn open_staged_outputs(&self, keys: &[ChunkKey], _: OutputHashes) -> ReadResult<OutputSet> {
+        load_staged_outputs(self, keys)
+    }
+
     fn get_finality_proof(&self, max_height: Height) -> ReadResult<Option<CheckpointCertificate>> {
         self.begin_read()?;
         Ok(self
@@ -199,7 +216,7 @@ pub fn create_snapshot_import(
     blocks: &[Arc<AppliedBlock>],
 ) -> Arc<SnapshotImport> {
     let last = blocks.last().expect("an import has a block");
-    let target = AppliedBlock::restore(config, last.get_summary(), last.ledger.iter_outputs());
+    let target = AppliedBlock::restore(config, last.get_summary(), &last.ledger);
     let pairs = blocks
         .iter()
         .filter_map(|block| Some((block.anchors().last()?.clone(), block.body.clone())));

@@ -259,11 +259,7 @@ fn consistent_snapshot_of_an_invalid_state_is_rejected() {
     let block = Arc::make_mut(&mut blocks[SNAPSHOT_HEIGHT - 1]);
     let network = &fixture.harness.network;
     block.ledger = network.genesis_block.ledger.clone();
-    let result = AppliedBlock::restore(
-        &network.config,
-        block.get_summary(),
-        block.ledger.iter_outputs(),
-    );
+    let result = AppliedBlock::restore(&network.config, block.get_summary(), &block.ledger);
     let Err(RestoreError::StateHash { actual, .. }) = result else {
         panic!("the ledger is unchanged");
     };

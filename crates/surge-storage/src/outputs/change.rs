@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 use surge_consensus::Height;
-use surge_ledger::{Credential, Output, OutputReference, TransactionId};
+use surge_ledger::{Credential, Output, OutputReference, Position, TransactionId, get_position};
 
 use super::delta::Delta;
-use super::keys::{INDEX_TAG, Position, get_output_key, get_position, get_stake_key};
+use super::keys::{INDEX_TAG, get_output_key, get_stake_key};
 use super::table::Table;
 use crate::error::Result;
 use crate::reader::require;
@@ -89,8 +89,12 @@ impl<'a> TableChange<'a> {
         let table = self.table;
         ids.iter().zip(0..).try_for_each(|(id, index)| {
             table.visit_outputs(id.as_ref(), |reference, position, bytes| {
+                let true_position = get_position(height, index);
+                if *position == true_position {
+                    return Ok(());
+                }
                 self.add_output(REMOVAL, reference, position, bytes)?;
-                self.add_output(INSERTION, reference, &get_position(height, index), bytes)
+                self.add_output(INSERTION, reference, &true_position, bytes)
             })
         })
     }

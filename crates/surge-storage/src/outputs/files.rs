@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use surge_consensus::{AppliedBlock, Height};
-use surge_ledger::OutputReference;
 
 use super::change::TableChange;
-use super::keys::Position;
+
 use super::table::{Table, TableContext};
 use crate::directory::{create_directory, remove_directory, replace_file, sync_directory};
 use crate::error::Result;
@@ -29,15 +28,25 @@ pub struct Progress {
     /// The block whose outputs they are.
     #[n(0)]
     pub height: Height,
-    /// The blocks that a snapshot has skipped. Their outputs may have a provisional position, and
-    /// their transactions no location.
+    /// The blocks that a snapshot has skipped, and whose transactions may have no location.
     #[n(1)]
-    pub unpositioned_heights: Range<Height>,
+    pub unindexed_heights: Range<Height>,
+    /// Whether the outputs of those blocks have their positions. Absent in disk formats 3 to 5.
+    #[n(2)]
+    pub has_positions: Option<bool>,
 }
 
 impl Progress {
+    /// Returns the blocks whose outputs may have a provisional position.
+    pub fn get_unpositioned_heights(&self) -> Range<Height> {
+        match self.has_positions {
+            Some(true) => 0..0,
+            _ => self.unindexed_heights.clone(),
+        }
+    }
+
     pub fn has_locations(&self, height: Height) -> bool {
-        height <= self.height && !self.unpositioned_heights.contains(&height)
+        height <= self.height && !self.unindexed_heights.contains(&height)
     }
 }
 
@@ -123,7 +132,7 @@ impl OutputFiles {
         Ok(Version {
             progress: manifest.progress.clone(),
             table: Table {
-                unpositioned_heights: manifest.progress.unpositioned_heights,
+                unpositioned_heights: manifest.progress.get_unpositioned_heights(),
                 runs: directory.open_runs(&manifest.output_runs)?,
                 ..self.create_empty_table(manifest.has_index.unwrap_or(true))
             },
@@ -141,16 +150,11 @@ impl OutputFiles {
     }
 
     /// Writes the outputs of `block`. The result has no effect until it is committed or staged.
-    pub fn import_outputs(
-        &self,
-        block: &AppliedBlock,
-        has_index: bool,
-        mut find_position: impl FnMut(&OutputReference) -> Result<Position>,
-    ) -> Result<Table> {
+    pub fn import_outputs(&self, block: &AppliedBlock, has_index: bool) -> Result<Table> {
         let table = self.create_empty_table(has_index);
         let mut change = TableChange::new(&table, &self.directory);
-        for (reference, output) in block.ledger.iter_outputs() {
-            change.insert_output(&reference, &find_position(&reference)?, &output)?;
+        for (reference, position, output) in block.ledger.iter_positioned_outputs() {
+            change.insert_output(&reference, &position, &output)?;
         }
         let runs = change.write_runs()?;
         Ok(Table { runs, ..table })

@@ -6,9 +6,8 @@
 //! | 1 | Prefix of an [`OutputKey`], position, reference | 1 | A zero byte, qualifier |
 //! | 2 | Stake credential | Lovelace | |
 
-use surge_consensus::Height;
 use surge_crypto::Hash32;
-use surge_ledger::{Credential, OutputKey, OutputReference, TransactionId};
+use surge_ledger::{Credential, OutputKey, OutputReference, Position, TransactionId};
 
 use crate::error::Result;
 use crate::reader::require;
@@ -17,18 +16,6 @@ use crate::runs::{Entry, UNFILTERED_TAG};
 pub const OUTPUT_TAG: u8 = 0;
 pub const INDEX_TAG: u8 = UNFILTERED_TAG;
 const STAKE_TAG: u8 = 2;
-
-/// Orders transactions as the chain does.
-pub type Position = [u8; 8];
-
-/// Returns the position of the transaction at `index` in the block at `height`.
-pub fn get_position(height: Height, index: u32) -> Position {
-    (height << u32::BITS | u64::from(index)).to_be_bytes()
-}
-
-pub fn get_height(position: Position) -> Height {
-    Height::from_be_bytes(position) >> u32::BITS
-}
 
 impl Entry {
     /// Returns the reference at the end of the key.

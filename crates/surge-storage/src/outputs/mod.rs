@@ -23,7 +23,7 @@ use surge_consensus::{AppliedBlock, Height};
 pub use self::change::apply_updates;
 pub use self::delta::store_delta;
 pub use self::files::{Manifest, OutputFiles, Progress, Version};
-pub use self::keys::get_position;
+
 pub use self::order::OutputOrder;
 use self::tasks::SharedState;
 use crate::error::Result;
@@ -107,25 +107,18 @@ impl OutputStore {
             locations,
         } = self.get_version();
         let start = progress
-            .unpositioned_heights
+            .unindexed_heights
             .next()
             .unwrap_or(progress.height + 1);
-        let find_position = |reference: &_| {
-            let stored = table.find_output(reference)?;
-            Ok(
-                stored.map_or(get_position(block.height, u32::MAX), |(position, _)| {
-                    position
-                }),
-            )
-        };
         let files = &self.shared.files;
         files.directory.set_cancelled(false);
         let version = Version {
             progress: Progress {
                 height: block.height,
-                unpositioned_heights: start..block.height + 1,
+                unindexed_heights: start..block.height + 1,
+                has_positions: Some(true),
             },
-            table: files.import_outputs(block, table.has_index, find_position)?,
+            table: files.import_outputs(block, table.has_index)?,
             locations,
         };
         files.stage_manifest(&(&version).into())

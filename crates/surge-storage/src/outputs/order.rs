@@ -1,7 +1,7 @@
 //! Tells which outputs under a block have no known chain order.
 //!
-//! A snapshot does not tell the order of the outputs that its skipped blocks created, so lists sort
-//! those by reference until the backfill reaches them.
+//! The snapshots of earlier releases had no positions. If such a release left a history gap, lists sort
+//! the outputs of its blocks by reference until the backfill reaches them.
 
 use std::fs::File;
 use std::ops::Range;
@@ -11,9 +11,8 @@ use itertools::{Either, Itertools};
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use surge_consensus::{AppliedBlock, Height};
-use surge_ledger::OutputReference;
+use surge_ledger::{OutputReference, Position, get_position};
 
-use super::keys::{Position, get_position};
 use crate::Database;
 use crate::directory::replace_file;
 use crate::error::{Result, StorageError};

@@ -8,12 +8,10 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use surge_consensus::Height;
 use surge_ledger::{
-    Coin, Credential, Output, OutputKey, OutputReference, OutputTable, TransactionId,
+    Coin, Credential, Output, OutputKey, OutputReference, OutputTable, Position, TransactionId,
 };
 
-use super::keys::{
-    OUTPUT_TAG, Position, get_height, get_index_prefix, get_output_key, get_stake_key,
-};
+use super::keys::{OUTPUT_TAG, get_index_prefix, get_output_key, get_stake_key};
 use super::order::sort_unordered;
 use crate::error::Result;
 use crate::reader::CorruptionFlag;
@@ -43,7 +41,7 @@ pub struct Table {
     pub runs: RunList,
     /// Whether the runs have the index entries of their outputs.
     pub has_index: bool,
-    /// As in the [`Progress`](super::Progress) of the runs.
+    /// See [`Progress::get_unpositioned_heights`](super::Progress::get_unpositioned_heights).
     pub(super) unpositioned_heights: Range<Height>,
     pub(super) context: Arc<TableContext>,
 }
@@ -126,7 +124,8 @@ impl OutputTable for Table {
         let keys = get_output_key(&start).into()..[&last[..], &[0]].concat();
         let entries = self.runs.scan_range(keys, false);
         Box::new(self.expect_entries(entries, |entry| {
-            Ok((entry.decode_reference()?, entry.split_value()?.1.into()))
+            entry.split_value()?;
+            Ok((entry.decode_reference()?, entry.value))
         }))
     }
 
@@ -162,9 +161,9 @@ impl OutputTable for Table {
         self.unpositioned_heights.clone()
     }
 
-    fn get_creation_height(&self, reference: &OutputReference) -> Option<Height> {
+    fn get_position(&self, reference: &OutputReference) -> Option<Position> {
         let stored = expect_read(&self.context.corruption, self.find_output(reference));
-        stored.map(|(position, _)| get_height(position))
+        stored.map(|(position, _)| position)
     }
 
     fn has_index(&self) -> bool {

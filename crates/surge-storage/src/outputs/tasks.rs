@@ -51,7 +51,7 @@ impl SharedState {
         confirmed_height: Height,
     ) -> Result<Self> {
         let (tables, progress) = (reader.tables.clone(), version.progress.clone());
-        for height in progress.unpositioned_heights {
+        for height in progress.unindexed_heights {
             if let Some(ids) = reader.get_transaction_ids(height)? {
                 tables.locations.add_ids(height, &ids);
             }
@@ -173,9 +173,9 @@ impl SharedState {
     }
 
     /// Adds the locations of the next block that a snapshot has skipped, and corrects the positions
-    /// of its outputs. Returns false if its transactions are not known yet.
+    /// that no state hash covers. Returns false if its transactions are not known yet.
     fn add_skipped_block(&self) -> Result<bool> {
-        let Some(height) = self.get_version().progress.unpositioned_heights.next() else {
+        let Some(height) = self.get_version().progress.unindexed_heights.next() else {
             return Ok(false);
         };
         let reader = Reader::new(self.tables.clone(), self.files.context.corruption.clone());
@@ -184,7 +184,7 @@ impl SharedState {
         };
         drop(reader);
         self.append_runs(false, |progress, change, locations| {
-            progress.unpositioned_heights.next();
+            progress.unindexed_heights.next();
             change.set_positions(height, &ids)?;
             write_locations(locations, height, &ids)
         })?;
@@ -205,7 +205,7 @@ impl SharedState {
         add_entries(&mut base.progress, &mut change, &mut locations)?;
         let (output_runs, location_runs) = (change.write_runs()?, locations.write_runs()?);
         self.change_version(|version| {
-            version.table.unpositioned_heights = base.progress.unpositioned_heights.clone();
+            version.table.unpositioned_heights = base.progress.get_unpositioned_heights();
             version.progress = base.progress;
             version.table.has_index |= adds_index;
             version.table.runs.0.extend(output_runs.0);

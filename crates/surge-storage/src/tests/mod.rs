@@ -131,7 +131,7 @@ impl Fixture {
             writer.outputs.request_flush(writer.confirmed_height);
             let progress = writer.outputs.get_version().progress;
             Ok(progress.height == writer.confirmed_height
-                && progress.unpositioned_heights.min() == gap.first_height())
+                && progress.unindexed_heights.min() == gap.first_height())
         };
         while !self.database.run_writer(is_complete).unwrap() {
             std::thread::sleep(std::time::Duration::from_millis(1));

@@ -100,7 +100,10 @@ impl Model {
         sorted.sort_by_key(|(reference, _)| *reference);
         assert_eq!(Vec::from_iter(ledger.iter_outputs()), sorted);
         assert_eq!(
-            Vec::from_iter(ledger.to_output_chunk().iter_outputs()),
+            Vec::from_iter(
+                (ledger.to_output_chunk().iter_outputs())
+                    .map(|(reference, _, output)| (reference, output))
+            ),
             sorted
         );
         for (reference, _) in self.unspent.iter().chain(&self.fixture.network.funds) {

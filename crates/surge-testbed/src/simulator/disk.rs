@@ -5,16 +5,18 @@ mod tests;
 
 use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use surge_consensus::{
     AnnouncementId, AppliedBlock, BlockHash, CheckpointCertificate, Header, Height, ValidatedEb,
 };
 use surge_crypto::{Hash32, codec};
-use surge_ledger::{Slot, TransactionId};
+use surge_ledger::{OutputHashes, OutputSet, Slot, TransactionId};
 use surge_protocol::{
-    Admission, BlockData, ConfirmedBlock, HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey,
+    Admission, BlockData, ChunkKey, ConfirmedBlock, HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey,
     ReadResult, Record, RecoveredState, SnapshotImport, Store, TransactionLocation,
+    load_staged_outputs,
 };
 
 use super::archive::{Archive, ObjectIndex};
@@ -44,6 +46,7 @@ pub struct Disk {
     peer_addresses: Vec<SocketAddr>,
     backfill_heights: Range<Height>,
     history_gap: HistoryGap,
+    staged_chunks: BTreeMap<ChunkKey, Bytes>,
 }
 
 impl Disk {
@@ -66,6 +69,7 @@ impl Disk {
             peer_addresses: Vec::new(),
             backfill_heights: Range::default(),
             history_gap: HistoryGap::default(),
+            staged_chunks: BTreeMap::new(),
         }
     }
 
@@ -91,6 +95,8 @@ impl Disk {
             }
             Record::Confirm(block) => self.confirm_block(block),
             Record::SnapshotImport(import) => self.import_snapshot(&import),
+            Record::StageChunk(key, bytes) => _ = self.staged_chunks.insert(key, bytes),
+            Record::DeleteStagedChunks => self.staged_chunks.clear(),
             Record::IndexSnapshotBlock(data) => self.index_skipped_block(&data),
             Record::Admission(admission) => self.insert_admission(admission),
             Record::PeerAddresses(addresses) => self.peer_addresses = addresses,
@@ -182,6 +188,7 @@ impl Disk {
             "an import must extend the confirmed block"
         );
         self.history_gap.add_snapshot_import(import);
+        self.staged_chunks.clear();
         for (block, _) in &import.blocks {
             self.archive.confirm_skipped_block(&block.header.hash());
             let key = ObjectKey::Body(block.header.hash());
@@ -308,6 +315,18 @@ impl Store for Disk {
             .get(id)
             .or_else(|| self.expired_admissions.get(id))
             .cloned())
+    }
+
+    fn list_staged_chunks(&self) -> ReadResult<Vec<ChunkKey>> {
+        Ok(self.staged_chunks.keys().copied().collect())
+    }
+
+    fn get_staged_chunk(&self, key: &ChunkKey) -> ReadResult<Option<Bytes>> {
+        Ok(self.staged_chunks.get(key).cloned())
+    }
+
+    fn open_staged_outputs(&self, keys: &[ChunkKey], _: OutputHashes) -> ReadResult<OutputSet> {
+        load_staged_outputs(self, keys)
     }
 
     fn get_finality_proof(&self, max_height: Height) -> ReadResult<Option<CheckpointCertificate>> {

@@ -20,10 +20,10 @@ fn differences_rebuild_the_set_and_cost_only_the_new_outputs() {
     for (old_numbers, new_count) in [(0..0, 10_000), (0..11_000, 1_000), (2_000..12_000, 0)] {
         let old = create_set(old_numbers.map(create_reference));
         let (mut outputs, mut size) = (Vec::new(), 0);
-        for chunk in new.split_by_size() {
+        for chunk in new.iter_chunks() {
             let base = old.select_range(chunk.start, chunk.end);
             let bytes = chunk.encode_difference(&base.encode_fingerprints(), &dictionary);
-            let (received, _) = base
+            let received = base
                 .apply_difference(&bytes, &dictionary, chunk.compute_hash())
                 .unwrap();
             outputs.extend(received.iter_outputs());
@@ -75,7 +75,7 @@ fn corrupt_difference_never_yields_other_outputs() {
     for index in 0..bytes.len() * 8 {
         let mut corrupt = bytes.clone();
         corrupt[index / 8] ^= 1 << (index % 8);
-        if let Some((chunk, _)) = old.apply_difference(&corrupt, &dictionary, new.compute_hash()) {
+        if let Some(chunk) = old.apply_difference(&corrupt, &dictionary, new.compute_hash()) {
             assert!(chunk.iter_outputs().eq(new.iter_outputs()));
         }
     }
@@ -101,7 +101,7 @@ fn dictionary_shortens_each_recurring_address_and_accepts_any_content() {
         )
     });
     let set = LedgerState::from_outputs(outputs).to_output_chunk();
-    let chunk = &set.split_by_size()[0];
+    let chunk = set.iter_chunks().next().unwrap();
     let zstandard_magic = [0x37, 0xa4, 0x30, 0xec, 1, 2, 3, 4, 5, 6];
     for (dictionary, output_bytes) in [
         (set.create_dictionary(), 32..39),
@@ -119,10 +119,28 @@ fn dictionary_shortens_each_recurring_address_and_accepts_any_content() {
 }
 
 #[test]
-fn oversized_chunk_is_rejected_although_it_has_the_expected_hash() {
-    let chunk = create_set((0..1_000).map(create_reference));
-    let dictionary = chunk.create_dictionary();
-    let bytes = chunk.encode_difference(&chunk.encode_fingerprints(), &dictionary);
-    let result = chunk.apply_difference(&bytes, &dictionary, chunk.compute_hash());
-    assert!(result.is_none());
+fn oversized_chunk_is_rejected() {
+    let hashes = LedgerState::from_outputs([])
+        .get_summary()
+        .create_empty_hashes();
+    for (count, is_valid) in [(100, true), (1_000, false)] {
+        let chunk = create_set((0..count).map(create_reference));
+        assert_eq!(chunk.hash_outputs(hashes.clone(), 1).is_some(), is_valid);
+    }
+}
+
+#[test]
+fn position_after_the_snapshot_or_within_the_genesis_is_rejected() {
+    let hashes = LedgerState::from_outputs([])
+        .get_summary()
+        .create_empty_hashes();
+    let (reference, _, output) = create_set([create_reference(0)])
+        .iter_outputs()
+        .next()
+        .unwrap();
+    for (height, index, is_valid) in [(0, 0, true), (0, 1, false), (7, 1, true), (8, 0, false)] {
+        let value = [&get_position(height, index)[..], output.bytes()].concat();
+        let chunk = OutputChunk::default().replace_entries([(reference, &value[..])].into_iter());
+        assert_eq!(chunk.hash_outputs(hashes.clone(), 7).is_some(), is_valid);
+    }
 }

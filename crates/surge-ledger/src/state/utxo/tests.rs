@@ -26,12 +26,18 @@ fn flatten_applies_layers_in_order_across_passes() {
         let mut diff = LedgerDiff::default();
         diff.push(writes, spent);
         diff.seal();
-        set = set.add_layer(&Arc::new(diff));
+        set = set.add_layer(&Arc::new(diff), crate::get_position(index.into(), 0));
         expected.extend(id.enumerate_outputs(vec![output; output_count]));
     }
     set.flatten();
     expected.sort_by_key(|(reference, _)| *reference);
     let view = set.get_view();
     assert!(view.diffs.is_empty());
-    assert_eq!(Vec::from_iter(view.base.into_outputs()), expected);
+    let expected = expected
+        .into_iter()
+        .map(|(reference, output)| (reference, crate::get_position(output.coin(), 0), output));
+    assert_eq!(
+        Vec::from_iter(view.base.into_outputs()),
+        Vec::from_iter(expected)
+    );
 }

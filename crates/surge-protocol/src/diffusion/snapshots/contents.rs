@@ -1,24 +1,27 @@
-//! The parts of a snapshot, and the conversions between them and a block's state.
+//! The parts of a snapshot, and their creation from a block's state.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use surge_consensus::{AppliedBlock, Bitmap, ChainConfig, ChainSummary};
+use surge_consensus::{AppliedBlock, Bitmap, ChainSummary};
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{AddressDictionary, OutputChunk, OutputReference};
 
 use super::{PartKey, SnapshotDescriptor, SnapshotMessage};
+use crate::ChunkKey;
 
 pub(super) const PAGE_BYTES: usize = 24_000;
 /// Bounds the index to 48 MB.
 pub(super) const MAX_PAGE_COUNT: usize = 2_000;
-/// Bounds the UTxO set to 4 GB.
+/// Bounds the UTxO set to 4.4 GB.
 const MAX_CHUNK_COUNT: usize = 100_000;
+/// Chunks that one job hashes, in about a quarter of a second.
+const CHUNKS_PER_STEP: usize = 512;
 
 /// All of a state but its outputs.
 #[derive(Debug, Encode, Decode)]
-pub struct SnapshotIndex {
+struct SnapshotIndex {
     #[n(0)]
     summary: ChainSummary,
     /// The least reference and the hash of each chunk, in ascending order.
@@ -29,31 +32,39 @@ pub struct SnapshotIndex {
     dictionary: Vec<u8>,
 }
 
-impl SnapshotIndex {
-    pub(super) fn create_dictionary(&self) -> Arc<AddressDictionary> {
-        AddressDictionary::from_bytes(&self.dictionary).into()
-    }
+/// What the transfer of the outputs needs from the index.
+#[derive(Debug)]
+pub struct ChunkList {
+    pub(super) keys: Vec<ChunkKey>,
+    pub(super) dictionary: AddressDictionary,
+}
 
-    pub(super) fn chunk_count(&self) -> usize {
-        self.chunks.len()
-    }
-
-    /// Returns the part of `outputs` in the range of the chunk at `index`, and that chunk's hash.
-    pub(super) fn select_range(
-        &self,
-        index: usize,
-        outputs: &OutputChunk,
-    ) -> (OutputChunk, Hash32) {
-        let (start, hash) = self.chunks[index];
-        let end = self.chunks.get(index + 1).map(|(end, _)| *end);
-        (outputs.select_range(start, end), hash)
+impl From<&SnapshotIndex> for ChunkList {
+    fn from(index: &SnapshotIndex) -> Self {
+        let ends = (index.chunks.iter().skip(1)).map(|(end, _)| Some(*end));
+        let keys = (index.chunks.iter().zip(ends.chain([None])))
+            .map(|(&(start, hash), end)| ChunkKey { start, end, hash });
+        Self {
+            keys: keys.collect(),
+            dictionary: AddressDictionary::from_bytes(&index.dictionary),
+        }
     }
 }
 
+/// Where a node has the chunks of a snapshot.
 #[derive(Clone, Debug)]
-pub enum Part {
+pub(super) enum ChunkSource {
+    /// It has all, and has computed the state hash.
+    Ledger(OutputChunk),
+    /// Its store has staged the chunks with these indexes.
+    Staged(Bitmap),
+}
+
+/// A part that a node can serve.
+pub(super) enum Part {
     Page(Bytes),
-    Chunk(OutputChunk),
+    /// The outputs are `None` if the chunk is staged.
+    Chunk(Arc<ChunkList>, ChunkKey, Option<Box<OutputChunk>>),
 }
 
 /// The parts of a snapshot that a node holds. Each matches the descriptor.
@@ -61,45 +72,70 @@ pub enum Part {
 pub struct Snapshot {
     pub(super) id: Hash32,
     pub(super) descriptor: SnapshotDescriptor,
-    /// Has no element for the chunks until the index is decoded.
-    pub(super) parts: Vec<Option<Part>>,
-    /// Empty until the index is decoded.
-    pub(super) dictionary: Arc<AddressDictionary>,
+    pub(super) pages: Vec<Option<Bytes>>,
+    /// `None` until the index is decoded.
+    pub(super) chunks: Option<(Arc<ChunkList>, ChunkSource)>,
+}
+
+/// A snapshot whose chunks are being hashed. Every node gets the same parts for one block.
+#[derive(Clone, Debug)]
+pub struct Creation {
+    pub(super) block: Arc<AppliedBlock>,
+    outputs: OutputChunk,
+    chunks: Vec<(OutputReference, Hash32)>,
+    pub(super) next_start: OutputReference,
+}
+
+impl Creation {
+    pub(super) fn new(block: Arc<AppliedBlock>) -> Self {
+        Self {
+            outputs: block.ledger.to_output_chunk(),
+            block,
+            chunks: Vec::new(),
+            next_start: OutputReference::default(),
+        }
+    }
+
+    /// Hashes the next chunks, and returns the snapshot after the last.
+    pub(super) fn advance(&mut self) -> Option<Snapshot> {
+        let (remaining, mut next_start) = (self.outputs.select_range(self.next_start, None), None);
+        for chunk in remaining.iter_chunks().take(CHUNKS_PER_STEP) {
+            self.chunks.push((chunk.start(), chunk.compute_hash()));
+            next_start = chunk.end();
+        }
+        if let Some(start) = next_start {
+            self.next_start = start;
+            return None;
+        }
+        let index = SnapshotIndex {
+            summary: self.block.get_summary(),
+            chunks: std::mem::take(&mut self.chunks),
+            dictionary: self.outputs.create_dictionary().bytes().to_vec(),
+        };
+        let bytes = Bytes::from(codec::encode(&index));
+        let pages = bytes.chunks(PAGE_BYTES);
+        let descriptor = SnapshotDescriptor {
+            block: (&*self.block).into(),
+            page_hashes: pages.clone().map(Hash32::digest).collect(),
+        };
+        Some(Snapshot {
+            pages: pages.map(|page| Some(bytes.slice_ref(page))).collect(),
+            chunks: Some((
+                Arc::new((&index).into()),
+                ChunkSource::Ledger(self.outputs.clone()),
+            )),
+            ..Snapshot::from_descriptor(descriptor)
+        })
+    }
 }
 
 impl Snapshot {
     pub(super) fn from_descriptor(descriptor: SnapshotDescriptor) -> Self {
         Self {
             id: descriptor.compute_id(),
-            dictionary: AddressDictionary::from_bytes(&[]).into(),
-            parts: vec![None; descriptor.page_hashes.len()],
+            pages: vec![None; descriptor.page_hashes.len()],
+            chunks: None,
             descriptor,
-        }
-    }
-
-    /// Creates all parts. Every node gets the same ones for `block`.
-    pub(super) fn from_block(block: &AppliedBlock) -> Self {
-        let outputs = block.ledger.to_output_chunk();
-        let (chunks, dictionary) = (outputs.split_by_size(), outputs.create_dictionary());
-        let entries = chunks
-            .iter()
-            .map(|chunk| (chunk.start(), chunk.compute_hash()));
-        let index = Bytes::from(codec::encode(&SnapshotIndex {
-            summary: block.get_summary(),
-            chunks: entries.collect(),
-            dictionary: dictionary.bytes().to_vec(),
-        }));
-        let pages = index.chunks(PAGE_BYTES);
-        let descriptor = SnapshotDescriptor {
-            block: block.into(),
-            page_hashes: pages.clone().map(Hash32::digest).collect(),
-        };
-        let pages = pages.map(|page| Part::Page(index.slice_ref(page)));
-        let parts = pages.chain(chunks.into_iter().map(Part::Chunk));
-        Self {
-            parts: parts.map(Some).collect(),
-            dictionary: dictionary.into(),
-            ..Self::from_descriptor(descriptor)
         }
     }
 
@@ -110,33 +146,47 @@ impl Snapshot {
         }
     }
 
-    pub(super) fn get_part(&self, key: PartKey) -> Option<&Part> {
-        let part = self.parts.get(key.index as usize)?.as_ref();
-        part.filter(|_| key.snapshot_id == self.id)
+    pub(super) fn count_parts(&self) -> usize {
+        self.pages.len() + self.chunks.as_ref().map_or(0, |(list, _)| list.keys.len())
+    }
+
+    pub(super) fn get_part(&self, key: PartKey) -> Option<Part> {
+        let index = (key.snapshot_id == self.id).then_some(key.index as usize)?;
+        let Some(chunk_index) = index.checked_sub(self.pages.len()) else {
+            return self.pages[index].clone().map(Part::Page);
+        };
+        let (list, source) = self.chunks.as_ref()?;
+        let chunk_key = *list.keys.get(chunk_index)?;
+        let outputs = match source {
+            ChunkSource::Ledger(outputs) => Some(chunk_key.select_range(outputs).into()),
+            ChunkSource::Staged(indexes) if indexes.contains(chunk_index) => None,
+            ChunkSource::Staged(_) => return None,
+        };
+        Some(Part::Chunk(list.clone(), chunk_key, outputs))
     }
 
     pub(super) fn create_offer(&self) -> SnapshotMessage {
-        let indexes = (0..self.parts.len()).filter(|&index| self.parts[index].is_some());
-        SnapshotMessage::Offer(
-            self.descriptor.clone(),
-            Bitmap::from_ones(self.parts.len(), indexes),
-        )
+        let pages = (0..self.pages.len()).filter(|&index| self.pages[index].is_some());
+        let held_parts = match &self.chunks {
+            Some((_, ChunkSource::Ledger(_))) => Bitmap::new(0),
+            Some((_, ChunkSource::Staged(indexes))) => {
+                let chunks = indexes.iter_ones().map(|index| self.pages.len() + index);
+                Bitmap::from_ones(self.count_parts(), pages.chain(chunks))
+            }
+            None => Bitmap::from_ones(self.count_parts(), pages),
+        };
+        SnapshotMessage::Offer(self.descriptor.clone(), held_parts)
     }
 
     /// Needs all pages.
-    pub(super) fn decode_index(&self) -> Result<SnapshotIndex, String> {
-        let mut bytes = Vec::new();
-        for part in &self.parts {
-            if let Some(Part::Page(page)) = part {
-                bytes.extend_from_slice(page);
-            }
-        }
+    pub(super) fn decode_index(&self) -> Result<(ChainSummary, ChunkList), String> {
+        let bytes = Vec::from_iter(self.pages.iter().flatten().cloned()).concat();
         let index: SnapshotIndex = codec::decode(&bytes).map_err(|error| error.to_string())?;
-        let hash = index.summary.block.header().map(|header| header.hash());
-        if hash != Some(self.descriptor.block.hash) {
+        let block = index.summary.block.header().map(crate::ChainPoint::from);
+        if block != Some(self.descriptor.block) {
             Err(format!(
-                "the index describes block {hash:?}; expected {}",
-                self.descriptor.block.hash
+                "the index describes block {block:?}; expected {:?}",
+                self.descriptor.block
             ))
         } else if !(1..=MAX_CHUNK_COUNT).contains(&index.chunks.len()) {
             Err(format!(
@@ -146,22 +196,8 @@ impl Snapshot {
         } else if !index.chunks.is_sorted_by(|left, right| left.0 < right.0) {
             Err("the chunks of the index are not in ascending order".into())
         } else {
-            Ok(index)
+            let list = ChunkList::from(&index);
+            Ok((index.summary, list))
         }
-    }
-
-    /// Needs all chunks. Computes the state hash from the outputs.
-    pub(super) fn restore_block(
-        &self,
-        config: &ChainConfig,
-        index: &SnapshotIndex,
-    ) -> Result<Arc<AppliedBlock>, String> {
-        let chunks = self.parts.iter().filter_map(|part| match part {
-            Some(Part::Chunk(chunk)) => Some(chunk),
-            _ => None,
-        });
-        let outputs = chunks.flat_map(OutputChunk::iter_outputs);
-        AppliedBlock::restore(config, index.summary.clone(), outputs)
-            .map_err(|error| error.to_string())
     }
 }

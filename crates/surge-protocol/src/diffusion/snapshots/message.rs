@@ -24,13 +24,15 @@ impl SnapshotDescriptor {
     }
 }
 
-/// A message about the state after a justified block.
+/// A message about the state after a justified block. Wire version 5 has the same messages with
+/// other parts, so nodes exchange them only under version 6.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
 pub enum SnapshotMessage {
     /// Asks for an offer, preferably of this block. A node that has no snapshot does not answer.
     #[n(0)]
     Query(#[n(0)] ChainPoint),
-    /// The sender's snapshot, and the parts of it that the sender holds.
+    /// The sender's snapshot, and the parts of it that the sender holds. An empty bitmap stands for all
+    /// parts, and states that the sender has computed their state hash.
     #[n(1)]
     Offer(#[n(0)] SnapshotDescriptor, #[n(1)] Bitmap),
     /// Requests a part. For a chunk, the bytes are the fingerprints of the sender's own outputs.

@@ -4,38 +4,49 @@
 //! outage costs nothing. A node holds at most one snapshot: one that it serves, or the one that it
 //! downloads. It also serves the parts of the latter, so that a region catches up together.
 
+mod assembly;
 mod contents;
 mod download;
 mod message;
+mod offers;
 mod serving;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
-use surge_consensus::{AppliedBlock, Bitmap, Timestamp};
-use surge_crypto::Hash32;
-use surge_ledger::OutputChunk;
+use surge_consensus::{AppliedBlock, Timestamp};
 
 pub use self::message::{PartKey, SnapshotDescriptor, SnapshotMessage};
 use self::{
-    contents::{MAX_PAGE_COUNT, Part, Snapshot, SnapshotIndex},
+    assembly::{Assembly, ChunkStatus},
+    contents::{ChunkSource, Creation, MAX_PAGE_COUNT, PAGE_BYTES, Snapshot},
     download::Download,
+    offers::Offer,
 };
 use super::{Diffusion, DiffusionEvent, DiffusionMessage};
 use crate::requests::PeerIndex;
-use crate::{ChainPoint, Effects, PeerId};
+use crate::{ChainPoint, Effects, PeerId, ReadResult, Record, WireVersion};
 
-/// Period at which a node that needs a snapshot asks every peer for an offer.
+/// Least period at which a node that needs a snapshot asks every peer for an offer.
 const QUERY_INTERVAL: Duration = Duration::from_millis(400);
-/// Wait after the first offer, unless most peers agree sooner. A fast peer must not decide alone.
-const OFFER_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// A snapshot keeps a second UTxO set in memory, so it is dropped after this time without a query.
+/// The period is also this multiple of the link time of the offers, which grow with the state.
+const QUERY_INTERVAL_FACTOR: u64 = 50;
+/// A snapshot keeps a second UTxO set, so it is dropped after this time without a query or a
+/// request, plus a quarter of its link time. A peer that restarts can then resume.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The fingerprints of a chunk and its processing take about the link time of this many bytes.
+const CHUNK_OVERHEAD_BYTES: u64 = 4_000;
 
 /// The snapshot that the node needs.
 #[derive(Clone, Debug)]
 pub struct SnapshotDemand {
-    /// The acceptable blocks, in order of preference.
+    /// The block for which to ask.
+    pub preferred: ChainPoint,
+    /// The acceptable blocks.
     pub targets: Vec<ChainPoint>,
     /// The block whose outputs need no transfer.
     pub base: Arc<AppliedBlock>,
@@ -50,16 +61,15 @@ pub enum SnapshotStatus {
     Complete(Arc<AppliedBlock>),
 }
 
-/// The result of a job on a snapshot.
+/// The result of a job on a snapshot. A number is that of a download.
 #[derive(Clone, Debug)]
 pub enum SnapshotJobResult {
-    Created(Snapshot),
-    PartEncoded(PeerId, PartKey, Bytes),
-    /// The index of the snapshot with this id, and the node's own outputs.
-    IndexDecoded(Hash32, Result<Arc<SnapshotIndex>, String>, OutputChunk),
-    /// The part and the size of its new outputs, if it matches its hash.
-    PartDecoded(PartKey, Option<(Part, usize)>),
-    Restored(Hash32, Result<Arc<AppliedBlock>, String>),
+    CreationAdvanced(Creation, Option<Box<Snapshot>>),
+    PartEncoded(PeerId, PartKey, Option<Bytes>),
+    IndexDecoded(u64, Result<Arc<Assembly>, String>),
+    /// The index and the status of a chunk.
+    ChunkProcessed(u64, usize, ChunkStatus),
+    Restored(u64, ReadResult<Result<Arc<AppliedBlock>, String>>),
 }
 
 impl From<SnapshotJobResult> for crate::JobResult {
@@ -75,19 +85,30 @@ pub(super) struct SnapshotExchange {
     start_time: Timestamp,
     /// The last time at which this node or a peer needed `snapshot`.
     use_time: Timestamp,
+    /// The last time at which a peer requested a part of it.
+    request_time: Timestamp,
     is_creating: bool,
     demand: Option<SnapshotDemand>,
     /// Each peer's newest offer while there is a demand.
-    offers: BTreeMap<PeerIndex, (SnapshotDescriptor, Bitmap)>,
+    offers: BTreeMap<PeerIndex, Offer>,
+    /// The peers that vouched for a snapshot whose download failed without proof of a fault.
+    suspected_peers: BTreeSet<PeerIndex>,
+    /// The peers that have vouched for the downloaded snapshot, even if they have left or changed their offer.
+    sources: BTreeSet<PeerId>,
     offer_deadline: Option<Timestamp>,
     next_query_time: Timestamp,
     /// The progress of `snapshot`, if it is the demanded one.
     download: Option<Download>,
+    /// The number of the newest download.
+    download_count: u64,
+    /// Whether the store is known to have no staged chunk.
+    are_chunks_deleted: bool,
 }
 
 impl SnapshotExchange {
     pub fn remove_peer(&mut self, peer: PeerIndex) {
         self.offers.remove(&peer);
+        self.suspected_peers.remove(&peer);
     }
 
     /// Keeps a snapshot that is no longer demanded only if it has become the `confirmed` block.
@@ -98,13 +119,20 @@ impl SnapshotExchange {
             .is_some_and(|target| !targets.contains(&target))
         {
             let status = self.download.take().map(|download| download.status);
-            if !matches!(status, Some(SnapshotStatus::Complete(block)) if block.state_hash == confirmed.state_hash)
-            {
-                self.snapshot = None;
+            let chunks = (self.snapshot.as_mut()).and_then(|snapshot| snapshot.chunks.as_mut());
+            match (status, chunks) {
+                (Some(SnapshotStatus::Complete(block)), Some((_, source)))
+                    if block.state_hash == confirmed.state_hash =>
+                {
+                    *source = ChunkSource::Ledger(confirmed.ledger.to_output_chunk())
+                }
+                _ => self.snapshot = None,
             }
         }
-        if targets.is_empty() {
+        if demand.is_none() {
             self.offers.clear();
+        }
+        if targets.is_empty() {
             self.offer_deadline = None;
         }
         self.demand = demand;
@@ -119,24 +147,6 @@ impl SnapshotExchange {
         self.download.as_ref()?;
         Some(self.snapshot.as_ref()?.descriptor.block)
     }
-
-    /// Returns the acceptable descriptor that most of the `peer_count` peers offer, once it is due.
-    fn select_offer(&mut self, now: Timestamp, peer_count: usize) -> Option<SnapshotDescriptor> {
-        let targets = &self.demand.as_ref()?.targets;
-        let descriptors = self.offers.values().map(|(descriptor, _)| descriptor);
-        let acceptable = descriptors.filter(|descriptor| targets.contains(&descriptor.block));
-        let count_offers = |descriptor| {
-            acceptable
-                .clone()
-                .filter(|other| *other == descriptor)
-                .count()
-        };
-        let best = acceptable
-            .clone()
-            .max_by_key(|&descriptor| (count_offers(descriptor), descriptor.block.height))?;
-        let deadline = *self.offer_deadline.get_or_insert(now + OFFER_TIMEOUT);
-        (2 * count_offers(best) > peer_count || deadline <= now).then(|| best.clone())
-    }
 }
 
 impl Diffusion {
@@ -150,11 +160,34 @@ impl Diffusion {
         download.map_or(SnapshotStatus::Missing, |download| download.status.clone())
     }
 
-    /// Returns the link time of the parts that have arrived, of which at most `max_bytes` count.
+    /// Iterates over the peers that vouch for a snapshot, with its block.
+    pub fn iter_snapshot_offers(&self) -> impl Iterator<Item = (PeerId, ChainPoint)> {
+        let offers = self
+            .snapshots
+            .offers
+            .iter()
+            .filter(|(_, offer)| offer.is_complete());
+        offers.map(|(&peer, offer)| (self.scheduler.mesh[peer].id, offer.descriptor.block))
+    }
+
+    /// Returns the link time of the download's progress, in which at most `max_bytes` of replies count.
     pub fn get_snapshot_transfer_time(&self, max_bytes: u64) -> Duration {
-        let download = self.snapshots.download.as_ref();
-        let bytes = download.map_or(0, |download| download.received_bytes);
-        self.scheduler.mesh.get_transfer_time(bytes.min(max_bytes))
+        let bytes = self.snapshots.download.as_ref().map_or(0, |download| {
+            download.received_bytes.min(max_bytes)
+                + download.count_staged_chunks() as u64 * CHUNK_OVERHEAD_BYTES
+        });
+        self.scheduler.mesh.get_transfer_time(bytes)
+    }
+
+    /// Ends the download of a snapshot that is proved invalid, and bans the peers that vouched for it.
+    pub fn reject_snapshot(&mut self, effects: &mut Effects, reason: &str) {
+        for peer in std::mem::take(&mut self.snapshots.sources) {
+            effects.report_violation(peer, format_args!("offered an invalid snapshot: {reason}"));
+        }
+        self.end_download(
+            self.snapshots.download_count,
+            SnapshotStatus::Failed(reason.into()),
+        );
     }
 
     pub(super) fn handle_snapshot_message(
@@ -163,13 +196,22 @@ impl Diffusion {
         peer: PeerIndex,
         message: SnapshotMessage,
     ) {
+        if effects.get_peer_version(self.scheduler.mesh[peer].id) < WireVersion::V6 {
+            return;
+        }
         match message {
             SnapshotMessage::Query(block) => self.offer_snapshot(effects, peer, block),
             SnapshotMessage::Offer(descriptor, held_parts) => {
                 if self.snapshots.demand.is_some()
                     && (1..=MAX_PAGE_COUNT).contains(&descriptor.page_hashes.len())
                 {
-                    self.snapshots.offers.insert(peer, (descriptor, held_parts));
+                    let offer = Offer {
+                        id: descriptor.compute_id(),
+                        descriptor,
+                        held_parts,
+                    };
+                    self.snapshots.offers.insert(peer, offer);
+                    self.record_sources();
                 }
             }
             SnapshotMessage::Request(key, fingerprints) => {
@@ -181,57 +223,97 @@ impl Diffusion {
 
     pub(super) fn handle_snapshot_job(&mut self, effects: &mut Effects, result: SnapshotJobResult) {
         match result {
-            SnapshotJobResult::Created(snapshot) => {
-                self.snapshots.is_creating = false;
-                self.snapshots.snapshot.get_or_insert(snapshot);
+            SnapshotJobResult::CreationAdvanced(creation, snapshot) => {
+                self.continue_creation(effects, creation, snapshot.map(|snapshot| *snapshot))
             }
             SnapshotJobResult::PartEncoded(peer, key, bytes) => {
-                self.send_part(effects, peer, key, Some(bytes))
+                self.send_part(effects, peer, key, bytes)
             }
-            SnapshotJobResult::IndexDecoded(id, Ok(index), outputs) => {
-                self.begin_chunks(effects, id, index, outputs)
+            SnapshotJobResult::IndexDecoded(number, Ok(assembly)) => {
+                self.begin_chunks(effects, number, assembly)
             }
-            SnapshotJobResult::PartDecoded(key, part) => self.finish_part(effects, key, part),
-            SnapshotJobResult::Restored(id, Ok(block)) => {
-                self.end_download(id, SnapshotStatus::Complete(block))
+            SnapshotJobResult::ChunkProcessed(number, index, status) => {
+                _ = self.finish_chunk(effects, number, index, status)
             }
-            SnapshotJobResult::IndexDecoded(id, Err(reason), _)
-            | SnapshotJobResult::Restored(id, Err(reason)) => {
-                self.end_download(id, SnapshotStatus::Failed(reason))
+            SnapshotJobResult::Restored(number, Ok(Ok(block))) => {
+                self.end_download(number, SnapshotStatus::Complete(block))
+            }
+            SnapshotJobResult::Restored(number, Err(error)) => {
+                self.end_download(number, SnapshotStatus::Failed(error.to_string()))
+            }
+            SnapshotJobResult::IndexDecoded(number, Err(reason))
+            | SnapshotJobResult::Restored(number, Ok(Err(reason))) => {
+                if number == self.snapshots.download_count {
+                    self.reject_snapshot(effects, &reason)
+                }
             }
         }
     }
 
-    /// Asks for offers, starts the download, and drops a snapshot that nobody needs.
+    /// Asks for offers, starts the download, and drops what nobody needs.
     pub(super) fn maintain_snapshot(&mut self, effects: &mut Effects) {
+        let idle_timeout = IDLE_TIMEOUT + self.estimate_snapshot_link_time() / 4;
         let (now, exchange) = (effects.now, &mut self.snapshots);
-        let preferred = exchange
-            .demand
-            .as_ref()
-            .and_then(|demand| demand.targets.first().copied());
+        let preferred = exchange.demand.as_ref().map(|demand| demand.preferred);
         let Some(target) = exchange.get_target().or(preferred) else {
             exchange
                 .snapshot
-                .take_if(|_| exchange.use_time + IDLE_TIMEOUT <= now);
+                .take_if(|_| exchange.use_time + idle_timeout <= now);
+            if effects.readiness.is_synced()
+                && !std::mem::replace(&mut exchange.are_chunks_deleted, true)
+            {
+                effects.write(vec![Record::DeleteStagedChunks]);
+            }
             return;
         };
         exchange.use_time = now;
         let members = self.scheduler.mesh.members();
         if exchange.next_query_time <= now {
-            exchange.next_query_time = now + QUERY_INTERVAL;
+            let offer_bytes = exchange.snapshot.as_ref().map_or(0, |snapshot| {
+                size_of_val(&snapshot.descriptor.page_hashes[..])
+            });
+            let interval_bytes =
+                offer_bytes as u64 * u64::from(members.len()) * QUERY_INTERVAL_FACTOR;
+            exchange.next_query_time =
+                now + QUERY_INTERVAL.max(self.scheduler.mesh.get_transfer_time(interval_bytes));
             for peer in members.iter() {
                 let query = DiffusionMessage::Snapshot(SnapshotMessage::Query(target));
                 self.scheduler.mesh.send_control(effects, peer, query);
             }
         }
-        if exchange.download.is_some() {
+        if exchange.is_downloading() {
             self.check_download(effects);
-        } else if let Some(descriptor) = exchange.select_offer(now, members.len() as usize) {
+        } else if exchange.download.is_none()
+            && let Some(descriptor) = exchange.select_offer(now, members.len() as usize)
+        {
             tracing::info!(height = descriptor.block.height, "downloading a snapshot");
             exchange.download = Some(Download::new(effects, descriptor.page_hashes.len()));
+            exchange.download_count += 1;
             exchange.snapshot = Some(Snapshot::from_descriptor(descriptor));
             exchange.start_time = now;
+            exchange.sources.clear();
+            self.record_sources();
             self.downloader.events.push_back(DiffusionEvent::Progress);
         }
+    }
+
+    fn record_sources(&mut self) {
+        let (exchange, mesh) = (&mut self.snapshots, &self.scheduler.mesh);
+        if exchange.download.is_some() {
+            let peers = exchange.list_sources().into_iter();
+            exchange.sources.extend(peers.map(|peer| mesh[peer].id));
+        }
+    }
+
+    /// Estimates the time in which a peer without outputs downloads the node's snapshot.
+    fn estimate_snapshot_link_time(&self) -> Duration {
+        let part_count = self
+            .snapshots
+            .snapshot
+            .as_ref()
+            .map_or(0, Snapshot::count_parts);
+        self.scheduler
+            .mesh
+            .get_transfer_time((part_count * PAGE_BYTES) as u64)
     }
 }

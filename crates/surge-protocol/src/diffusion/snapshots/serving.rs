@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use surge_crypto::codec;
+use surge_ledger::OutputReference;
 
-use super::{PartKey, Snapshot, SnapshotJobResult, SnapshotMessage, contents::Part};
+use super::contents::{Creation, Part};
+use super::{IDLE_TIMEOUT, PartKey, Snapshot, SnapshotJobResult, SnapshotMessage};
 use crate::ChainPoint;
 use crate::diffusion::{Diffusion, DiffusionMessage, server::send_replies};
 use crate::requests::PeerIndex;
@@ -12,6 +15,8 @@ use crate::{Effects, Job, JobPriority, PeerId, Priority, cost};
 
 /// A query for another block replaces a snapshot of this age, so that no peer can pin an old one.
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(90);
+/// While peers request its parts, it may be older by this multiple of its link time.
+const DOWNLOAD_TIME_FACTOR: u32 = 3;
 
 impl Diffusion {
     /// Returns whether the node's own bundles must leave most of the uplink to peers that catch up,
@@ -26,13 +31,15 @@ impl Diffusion {
         peer: PeerIndex,
         point: ChainPoint,
     ) {
+        let link_time = self.estimate_snapshot_link_time();
         let (now, exchange) = (effects.now, &mut self.snapshots);
         if !self.scheduler.mesh[peer].segment_allowance.try_take(now, 1) {
             return;
         }
         exchange.use_time = now;
-        let is_replaceable =
-            exchange.download.is_none() && exchange.start_time + MAX_SNAPSHOT_AGE <= now;
+        let is_requested = now < exchange.request_time + IDLE_TIMEOUT + link_time / 4;
+        let max_age = MAX_SNAPSHOT_AGE + link_time * DOWNLOAD_TIME_FACTOR * u32::from(is_requested);
+        let is_replaceable = exchange.download.is_none() && exchange.start_time + max_age <= now;
         exchange
             .snapshot
             .take_if(|snapshot| is_replaceable && snapshot.descriptor.block != point);
@@ -45,18 +52,35 @@ impl Diffusion {
         // A snapshot flattens its block's state, and each newer block would keep that copy for long.
         // No checkpoint is that shallow.
         let block = (self.view.get_block(point.height))
-            .filter(|block| self.config.is_deep(block, self.view.tip().height));
+            .filter(|block| self.config.is_deep(block, self.view.tip().height))
+            // An earlier release may have left outputs without their positions.
+            .filter(|block| block.ledger.get_unpositioned_heights().is_empty());
         if let Some(block) = block.filter(|block| block.hash == point.hash && !exchange.is_creating)
         {
             (exchange.is_creating, exchange.start_time) = (true, now);
             let block = block.clone();
-            let job = Job::new(
-                "create_snapshot",
-                JobPriority::History,
-                cost::CREATE_SNAPSHOT,
-                move |_| SnapshotJobResult::Created(Snapshot::from_block(&block)),
-            );
-            effects.spawn(job.with_key(&[point.hash.as_ref()]));
+            spawn_creation_step(effects, point, Default::default(), || Creation::new(block));
+        }
+    }
+
+    pub(super) fn continue_creation(
+        &mut self,
+        effects: &mut Effects,
+        creation: Creation,
+        snapshot: Option<Snapshot>,
+    ) {
+        let exchange = &mut self.snapshots;
+        match snapshot {
+            Some(snapshot) => {
+                (exchange.is_creating, exchange.use_time) = (false, effects.now);
+                exchange.snapshot.get_or_insert(snapshot);
+            }
+            None => spawn_creation_step(
+                effects,
+                (&*creation.block).into(),
+                creation.next_start,
+                || creation,
+            ),
         }
     }
 
@@ -76,22 +100,30 @@ impl Diffusion {
             false => JobPriority::History,
         };
         let peer = self.scheduler.mesh[peer].id;
-        match snapshot.and_then(|snapshot| {
-            Some((snapshot.get_part(key)?.clone(), snapshot.dictionary.clone()))
-        }) {
+        let part = snapshot.and_then(|snapshot| snapshot.get_part(key));
+        if part.is_some() {
+            (self.snapshots.use_time, self.snapshots.request_time) = (effects.now, effects.now);
+        }
+        match part {
             None => self.send_part(effects, peer, key, None),
-            Some((Part::Page(bytes), _)) => self.send_part(effects, peer, key, Some(bytes)),
-            Some((Part::Chunk(chunk), dictionary)) => {
+            Some(Part::Page(bytes)) => self.send_part(effects, peer, key, Some(bytes)),
+            Some(Part::Chunk(list, chunk_key, outputs)) => {
                 effects.spawn(Job::new(
                     "encode_chunk",
                     priority,
                     cost::PROCESS_CHUNK,
-                    move |_| {
-                        SnapshotJobResult::PartEncoded(
-                            peer,
-                            key,
-                            chunk.encode_difference(&fingerprints, &dictionary).into(),
-                        )
+                    move |context| {
+                        let read_staged = || {
+                            chunk_key
+                                .decode_chunk(&context.store.get_staged_chunk(&chunk_key).ok()??)
+                        };
+                        let bytes =
+                            (outputs.map(|chunk| *chunk).or_else(read_staged)).map(|chunk| {
+                                chunk
+                                    .encode_difference(&fingerprints, &list.dictionary)
+                                    .into()
+                            });
+                        SnapshotJobResult::PartEncoded(peer, key, bytes)
                     },
                 ));
             }
@@ -115,4 +147,25 @@ impl Diffusion {
             [(key.into(), reply)],
         );
     }
+}
+
+/// Spawns the job that hashes the chunks of `block` from `start` on. One job for a large state would
+/// occupy its worker for many seconds.
+fn spawn_creation_step(
+    effects: &mut Effects,
+    block: ChainPoint,
+    start: OutputReference,
+    get_creation: impl FnOnce() -> Creation + Send + 'static,
+) {
+    let job = Job::new(
+        "create_snapshot",
+        JobPriority::History,
+        cost::CREATE_SNAPSHOT / 2,
+        move |_| {
+            let mut creation = get_creation();
+            let snapshot = creation.advance().map(Box::new);
+            SnapshotJobResult::CreationAdvanced(creation, snapshot)
+        },
+    );
+    effects.spawn(job.with_key(&[&codec::encode(&(block, start))]));
 }
