@@ -223,7 +223,6 @@ impl Mempool {
             sizes: &Default::default(),
             selection_horizon: Timestamp::default(),
             queue_age: Duration::ZERO,
-            dependent_age: Duration::ZERO,
             compression_ratio: 1.0,
             has_stake: false,
             is_synced: false,
@@ -417,17 +416,13 @@ impl Mempool {
             );
             self.flow.log_estimates(sizes);
         }
-        let [queue_age, dependent_age] = [QueueClass::New, QueueClass::Dependent].map(|class| {
-            (self.local.get_queue_head(QueueOrder::Age(class)))
-                .map_or(Duration::ZERO, |entry| self.get_age(effects.now, entry))
-        });
         let measurements = Measurements {
             views: &self.views,
             sizes,
             selection_horizon: self.pool.selection_horizon(),
             compression_ratio: self.bundler.compression.get_ratio().unwrap_or(1.0),
-            queue_age,
-            dependent_age,
+            queue_age: (self.local.get_queue_head(QueueOrder::Age(QueueClass::New)))
+                .map_or(Duration::ZERO, |entry| self.get_age(effects.now, entry)),
             has_stake: self.bundler.has_stake,
             is_synced: effects.readiness.may_report_chain(),
         };

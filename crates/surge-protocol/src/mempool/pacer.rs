@@ -23,9 +23,6 @@ use super::{
 /// The part of the lane that the highest fees take ahead of older transactions.
 pub(super) const PRIORITY_FRACTION: f64 = 0.5;
 
-/// The least weight of a node at which transactions wait for their ancestors in the backlog.
-const DEPENDENT_WEIGHT: f64 = 1.25;
-
 /// The node's new transactions that wait for release.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct QueueState {
@@ -33,8 +30,6 @@ pub(super) struct QueueState {
     pub drain_time: Duration,
     /// The time since the admission of the oldest.
     pub age: Duration,
-    /// The same for the transactions with an ancestor in the backlog.
-    pub dependent_age: Duration,
 }
 
 /// The bytes that may be released now. One transaction may overdraw it.
@@ -155,11 +150,6 @@ impl ReleasePacer {
         let weight = ((queue.drain_time.as_secs_f64() + offset_s) / (median_wait_s + offset_s))
             .clamp(0.5, max_weight);
         self.weight = weight;
-        // The spare capacity thus moves to the nodes whose backlog delays new transactions.
-        let weight = match queue.dependent_age.as_secs_f64() > offset_s {
-            true => weight.max(DEPENDENT_WEIGHT),
-            false => weight,
-        };
         self.max_bytes_per_s =
             lane.limits().release_bytes_per_s as f64 * compression_ratio.max(1.0);
         let link_bytes_per_s = match lane.load.is_release_throttled {
