@@ -9,7 +9,6 @@ use super::{
     MAINTENANCE_INTERVAL, Mempool, PROPAGATION_DELAY,
     backlog_lists::{BacklogKey, compute_backlog_key},
     bundler::{BundleClass, StagedTransaction},
-    fees::FeeLevel,
     get_next_multiple,
     lane::LaneState,
     local::{Entry, QueueClass, QueueOrder, Stage},
@@ -118,7 +117,7 @@ impl Mempool {
         let highest = get_head(QueueOrder::Fee).filter(|(_, head)| {
             let own_bytes = &sizes.in_flight_bytes;
             let is_new = self.get_age(now, head) < PROPAGATION_DELAY;
-            pacer.has_priority_allowance() && head.rank.level > FeeLevel::default()
+            pacer.has_priority_allowance() && flow.may_overtake(head.rank)
                 // All nodes would release their queues together.
                 || is_new && flow.is_among_highest(head.rank, own_bytes)
         });
