@@ -85,3 +85,36 @@ The first run took 38 minutes, and the second 10. A node stored about 2.3 GB in 
 ## The gap and the new admission on 600 processes
 
 **The question.** With the gap, the urgent path and the new admission, which stage of the lane keeps p99 above 5 s at full size? Does the stake bound hold under `hidden_bodies`, whose delay grows with the mesh? And does a Byzantine fifth, or a minute without a quorum, still cause refusals? Fifty simulated nodes cannot answer this: their floods have two hops, and each attacker adds spam. The scenario is `scenarios/full-size/disturbances.toml`.
+
+**The run**, at `4f984714`, had the same machines and method, and took 236 core-hours. Other tenants took 12% of the median machine, and up to 49%. **The job failed: the attack began a collapse that outlasted it, and confirmation stopped for 80 s.** The checker found no other violation.
+
+| Period | p50 | p99 | Missed | Price to liquidation, p99 | Δ | Stake bound |
+|---|---:|---:|---:|---:|---:|---:|
+| 140 s without faults | 5.3 s | 8.2 s | 62 of 270,947 | 6.8 s | 0.43 s | 50.0% |
+| A fifth hides bodies, at honest nodes | 6.0 s | 10.3 s | 7 of 106,113 | 7.4 s | 0.49 s | 49.7% |
+| A fifth Byzantine, at honest nodes | 229 s | Miss | 38% | Miss | 0.63 s | 50.0% |
+| 20 to 70 s after the attack | Miss | Miss | 98% | Miss | 0.47 s | 50.0% |
+
+The outage began in that collapse, so it measured only convergence: 9.2 s for 206 nodes. All refusals before the attack were at four nodes, on two of the machines that other tenants slowed most.
+
+The limit without faults was 1.6 s. Milliseconds from the slot, for the median block or EB:
+
+| Phase | Half | 90% | Last | Under attack: half | 90% | Last |
+|---|---:|---:|---:|---:|---:|---:|
+| Announcement received | 83 | 165 | 273 | 174 | 269 | 368 |
+| EB validated | 601 | 886 | 3,037 | 1,711 | 2,532 | 5,583 |
+| Voted | 1,350 | 1,426 | 1,675 | 1,751 | 2,579 | 4,153 |
+| Certificate received | 1,731 | 1,819 | 1,970 | 4,540 | 4,615 | 4,857 |
+| Block adopted | 195 | 320 | 590 | 324 | 434 | 691 |
+| Block executed | 212 | 337 | 1,558 | 343 | 453 | 861 |
+
+| The median node | No faults | Under attack |
+|---|---:|---:|
+| Computing, of its 4 cores | 8% | 10% |
+| Receiving; sending, of its link | 74%; 77% | 76%; 86% |
+| Writing and syncing | 4% | 4% |
+| EBs announced; certified per second | 2.27; 1.25 | 1.21; 0.23 |
+
+**Nodes still mostly waited.** The mean stages without faults were sealing 1.00 s, diffusion 0.81 s, announcement 0.64 s, certificate 1.76 s, commit 0.91 s and execution 0.25 s. The last in floods were in the farthest region (70-81%), and the last to validate were those that waited most for a core (42%).
+
+**The collapse was the node's own.** Polled votes took 4.5 s, so few EBs were certified. Admission then [limited each EB, and learned the capacity from that limit](recovery-and-price.md#an-estimate-that-learned-from-its-own-limit). After the attack, 400 tx/s landed, on links that were later measured 38% full. The release had missed 19% under this attack, so the new admission was a regression that no run of 40 nodes had shown.

@@ -82,21 +82,48 @@ So the backlog waits longer by design, and refusals are fewer but last longer. T
 Without faults, the p99 on 12 processes was 11.6-18.1 s before and 10.5-13.0 s after, in three runs each, which shows no difference.
 In a simulation of spam from pools that were honest first, refusals fell from 31,844 to 0, but over 5% of the rows still missed.
 
+## An estimate that learned from its own limit
+
+On [600 processes](full-size.md#the-gap-and-the-new-admission-on-600-processes), an attack made certificates take 4.5 s, and the lane stayed at a quarter of its rate for minutes afterwards. Two rules held each other there.
+
+1. While the capacity was below R, an EB was limited to 0.7 s of it. Small networks certify two EBs a second, so that never limited the rate. The large one certified 0.2 to 1.2.
+2. The capacity fell to the certified rate whenever the lag exceeded 1.25 D. **Wrong guess:** we had argued that throttling cannot cause a long lag. A limit on EBs can, and so can any latency that is no queue.
+
+The estimate is deleted. The gain 2 / (1 + lag / D) has no memory, so release returns with the certificates. It leaves 82% of R at a lag of 10 s, where the linear gain left 57% and then learned that.
+The limit on one EB is deleted too, and the limit on the uncertified branch applies only to a long backlog. With 30% of stake on 5 Mb/s, 175 scaled tx/s landed from 40 s on, against 155.
+
+## Copies of the backlog
+
+Clients send a transaction to a second node after 60 s, so the whole backlog arrives again as new load, just after the quorum's return.
+
+| Option | Verdict |
+|---|---|
+| Subtract part of the outage from the predicted wait | The first design. Copies still delay new transactions, and 2-20% are refused |
+| Infer the age from the TTL | Works only for the testbed's clients |
+| Flood unsigned keys | Each key crosses every mesh link: an estimated 100-200 kB/s, and any peer can fill the table |
+| Put keys into bundles | They would pay the byte budget and stay in history, and few bundles leave in an outage |
+| **Signed lists, offered by id** | About 10 kB/s by calculation. Stake bounds them, and they also bound the flood of missing parents |
+
+With the lists and the new gain, 60 s without a quorum refused 22 instead of 380 scaled rows, and the p50 of payments 60 s after the return fell from 26 s to 6 s.
+
+| Further change, alone | Without | With |
+|---|---|---|
+| The predicted wait counts the node's weight (a burst of 108,000 on 30 nodes, full rate) | 2,913 refused, nearly all at a node that took over a paused one's clients | 0; p99 28 s |
+| Only the highest sixth overtakes a queue that is 20 s old (twice the capacity) | Admitted p99 97 s in the worst 20 s | 82 s |
+| A weight of 1.25 for nodes at which children of the backlog wait (`febe108d`, removed) | Their p99 84 s; others' 19 s, and 13 s after a long outage | 58 s; 23 s and 36 s, with Δ near 1 s |
+
 ## Results and open faults
 
-With the minimum gap, on a seed that was not used for the design. Liquidations were never refused, and their p99 stayed within about 10 s, or 16 s with slow links.
+With the minimum gap, scaled, one seed. No liquidation was refused, and their p99 stayed within about 10 s.
 
 | Case | Result |
 |---|---|
-| 60 s without a quorum, clients never resend | Nothing refused. New payments have a p50 of 4-7 s from 40 s after the return, but a p99 of 25-61 s |
-| The same, clients resend to another node after 60 s | **2-4% refused**, and new payments have a p50 of 10-30 s for two minutes |
-| 180 s without a quorum | **About 15% are still refused** two minutes after the return |
-| Twice the capacity | Admitted p99 of **75 s** in the worst 20 s |
-| A burst of 39 s of the capacity | **9-12% refused** |
-| 30% of stake on slow links | About 160 tx/s land, but **up to 4% of the load was admitted and still pending at the end**, probably at those pools. Block rate × Δ is 0.25-0.6 (three seeds) |
-| A fifth of stake with all faulty behaviours, 25 nodes, full rate, no gap | Nothing refused, before or after this change. The worst 20 s have a p99 of 40-45 s in both |
+| 60 s without a quorum; payments from 30 s after the return | 1 of 18,000 refused. p99 **19 s**, or **84 s** with an ancestor in the backlog |
+| 180 s without a quorum; the same payments | **Up to 1.5% refused**, mostly because a parent waits at another node for over 45 s. p99 **13 s**; with an ancestor in the backlog, the p50 is **62 s** |
+| Twice the capacity | Admitted p99 of **82 s** in the worst 20 s |
+| 30% of stake on slow links | The quorum needs only one of three slow pools. The other two fall behind, and **their clients wait for minutes** |
 
-- A copy of a backlogged transaction is new at another node, and so is a child whose parent waits elsewhere. Untried: flood short ids of the backlog.
-- None of this has run on 600 processes.
-- For 640 s after an outage, a peer without stake can flood 1,000 missing-parent keys per second, an estimated 5% of each link.
+- The bundles that waited for the quorum are certified only 34 s after its return, and new transactions wait behind them.
+- The heaviest traders own most of the backlog and need all of it at once, while their nodes have only their share of the spare capacity.
+- A gateway without stake lists nothing.
 - Prices count a bundle's mean transaction size, so unselected padding inflates the paid bytes.

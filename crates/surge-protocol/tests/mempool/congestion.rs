@@ -402,3 +402,36 @@ fn release_recovers_although_certificates_stay_slow() {
         "{certified_counts:?}"
     );
 }
+
+#[test]
+fn ordinary_fees_stop_overtaking_once_the_oldest_have_waited_20_s() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    let paid = Vec::from_iter((3_000..3_100).map(|index| create_padded_bid(&network, index, 250)));
+    node.receive_transactions(&paid);
+    node.commit_pool();
+    node.load.download_backlog_bytes = 3 * SLOW_BYTES_PER_S / 2;
+    node.advance_step();
+    let mut round = 0;
+    let mut is_overtaking = |fee_percent| {
+        round += 1;
+        // The queue grows, while other pools pay more for half of the lane.
+        let first_index = 50 * round;
+        let payment_count = if round == 1 { 40 } else { 24 };
+        count_admitted(&mut node, first_index..first_index + payment_count);
+        let bid = create_padded_bid(&network, first_index + 49, fee_percent);
+        node.submit_transaction(&bid).ok()?;
+        node.advance_seconds(2);
+        let fund_indexes = 2_000 + 20 * round..2_020 + 20 * round;
+        let paid = fund_indexes.map(|index| create_padded_bid(&network, index, 250));
+        node.receive_transactions(&Vec::from_iter(paid));
+        node.commit_pool();
+        Some(node.get_sealed_ids().contains(&bid.id()))
+    };
+    // With its commit, a round takes 11 s.
+    assert_eq!(
+        [150; 3].map(&mut is_overtaking),
+        [true, true, false].map(Some)
+    );
+    assert_eq!(is_overtaking(1_000), Some(true));
+}
