@@ -1,7 +1,6 @@
 //! Protocol parameters and their defaults under each chain rule.
 
-use std::fmt;
-use std::str::FromStr;
+use std::{fmt, mem, str::FromStr};
 
 use minicbor::{CborLen, Decode, Encode};
 use serde::de::IntoDeserializer;
@@ -82,15 +81,23 @@ impl ConsensusParameters {
         Self::for_version(chain_rule, ProtocolVersion::LATEST)
     }
 
-    /// Sets `min_gap_slots`, and above 1 the defaults that go with a gap. With 8 slots of 125 ms, the
+    /// Changes `min_gap_slots`, and the defaults that go with it. With 8 slots of 125 ms, the
     /// 99th percentile of the wait for a block is 2.9 s instead of 11.4 s.
     ///
     /// The gap is off by default, because it is weaker than plain Praos if blocks take longer than it.
     /// Turn it on where Δ is measured to be within three quarters of it: see `journal/minimum-gap.md`.
     pub fn set_min_gap(&mut self, min_gap_slots: u64) {
         const SECURITY_SPAN_MS: u64 = 3 * 3_600_000;
-        self.min_gap_slots = min_gap_slots;
+        if mem::replace(&mut self.min_gap_slots, min_gap_slots) == min_gap_slots {
+            return;
+        }
         if min_gap_slots <= PRAOS_GAP_SLOTS {
+            let praos = Self::create_praos(ChainRule::Pipelined, ProtocolVersion::LATEST);
+            self.slots_per_block = praos.slots_per_block;
+            self.delta_slots = praos.delta_slots;
+            self.confirmation_depth = praos.confirmation_depth;
+            self.checkpoint_round_ms = praos.checkpoint_round_ms;
+            self.security_parameter = praos.security_parameter;
             return;
         }
         self.slots_per_block = min_gap_slots.saturating_add(MIN_SLOTS_PER_ELECTION - 1);
@@ -105,6 +112,11 @@ impl ConsensusParameters {
 
     /// Returns the defaults of a chain that starts at `version`.
     pub(crate) fn for_version(chain_rule: ChainRule, version: ProtocolVersion) -> Self {
+        Self::create_praos(chain_rule, version)
+    }
+
+    /// Returns the defaults without a gap.
+    fn create_praos(chain_rule: ChainRule, version: ProtocolVersion) -> Self {
         const KES_PERIOD_MS: u64 = 36 * 3_600_000;
         // Under `pipelined`, `security_parameter` covers three hours. An epoch has 10k/f slots.
         let (slot_length_ms, security_parameter, epoch_length_slots, checkpoint_round_ms) =

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;
-use surge_consensus::{ChainConfig, ChainRule, Genesis, TIMING_PREFIX, Timing, WorkLimits};
+use surge_consensus::{
+    ChainConfig, ChainRule, Genesis, PRAOS_GAP_SLOTS, TIMING_PREFIX, Timing, WorkLimits,
+};
 use surge_ledger::{Epoch, ParameterProposal, ProtocolVersion, Slot};
 
 use crate::network::LOAD_START_MS;
@@ -120,7 +122,9 @@ macro_rules! define_chain_settings {
                 if let Some(version) = self.protocol_version {
                     genesis.reset_to_version(version);
                 }
-                if let Some(min_gap_slots) = self.min_gap_slots {
+                // As in a genesis file, a block rate without a gap is that of plain Praos.
+                let implied_gap_slots = self.slots_per_block.map(|_| PRAOS_GAP_SLOTS);
+                if let Some(min_gap_slots) = self.min_gap_slots.or(implied_gap_slots) {
                     genesis.consensus.set_min_gap(min_gap_slots);
                 }
                 $(if let Some(value) = self.$field {

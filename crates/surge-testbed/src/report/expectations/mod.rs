@@ -98,6 +98,7 @@ define_expectations! { |report|
     max_block_rate_times_delta, "the block rate times Δ": report.chain.block_rate_times_delta,
     min_stake_bound, "the lowest stake bound of the run and its periods": report.compute_min_stake_bound(),
     max_withdrawn_inclusion_fraction, "the share of withdrawn inclusions": report.load.withdrawn_inclusion_fraction,
+    max_delta_s, "Δ": report.chain.delta_s.p95,
     max_delta_max_s, "the longest Δ": report.chain.delta_s.max,
     max_execution_lag_p99_s, "the p99 execution lag": report.chain.execution_lag_s.p99,
     max_lag_empty_block_fraction, "the share of blocks that execution lag left empty": report.chain.lag_empty_block_fraction,
