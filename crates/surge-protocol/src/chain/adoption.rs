@@ -3,9 +3,7 @@
 
 use std::mem;
 
-use surge_consensus::{
-    AdoptedBlock, BlockBody, BlockHash, Header, Height, PraosState, adopt_block,
-};
+use surge_consensus::{BlockBody, BlockHash, Header, Height, PraosState, adopt_block};
 
 use super::{Chain, ChainJobResult, ChainPoint, tree::BlockTree};
 use crate::{
@@ -187,21 +185,6 @@ impl Chain {
 
     pub fn is_recent(&self, effects: &Effects, slot: surge_ledger::Slot) -> bool {
         effects.now <= self.config.get_slot_start(slot) + effects.limits.chain.recent_block_age
-    }
-
-    /// Under a minimum gap, about a quarter of the heights have two honest blocks, which mostly commit
-    /// the same EBs. Fork choice briefly waits for the execution of the second, so that the view changes
-    /// in one step, and clients do not see their transactions pending again.
-    pub(super) fn insert_checked(&mut self, effects: &mut Effects, block: AdoptedBlock) {
-        let is_deferred = effects.limits.base.timing.has_gap()
-            && self.view.tip().height == block.header.height
-            && self.is_tip_executed();
-        self.tree.insert_checked(block);
-        if is_deferred {
-            (self.tie_deadline).get_or_insert(effects.now + effects.limits.chain.draft_timeout);
-        } else {
-            self.select_chain(effects);
-        }
     }
 
     /// Returns `None` if the parent is not adopted, or the unexecuted bodies fill their memory.

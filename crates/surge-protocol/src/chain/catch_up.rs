@@ -100,6 +100,8 @@ impl Chain {
     /// Lists the slots of the adopted blocks after the view.
     pub fn list_unexecuted_slots(&self) -> Vec<Slot> {
         let blocks = self.tree.iter_unexecuted(&self.adopted_tip);
+        // The view may still end in a sibling of the oldest one.
+        let blocks = blocks.filter(|block| block.header.height > self.view.tip().height);
         blocks.map(|block| block.header.slot).collect()
     }
 

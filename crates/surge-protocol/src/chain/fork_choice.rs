@@ -92,7 +92,7 @@ impl Chain {
         );
         self.set_adopted_tip(effects, tip);
         self.missing_nominee = nominee.filter(|&nominee| !self.tree.is_ancestor(nominee, tip));
-        let view = self.tree.create_view(tip, &self.view);
+        let view = self.select_view(effects);
         if view.tip().hash != self.view.tip().hash
             || view.confirmed.hash != self.view.confirmed.hash
         {

@@ -17,6 +17,7 @@ mod metrics;
 mod peer_chain;
 mod required_history;
 mod tree;
+mod view_retention;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -37,7 +38,7 @@ pub(crate) use self::{catch_up::ReplayMode, required_history::RequiredBlock};
 use self::{
     confirmation::Confirmation, delays::BlockDelayMonitor, execution::Execution,
     header_server::HeaderServer, header_sync::HeaderSync, required_history::RequiredHistory,
-    tree::BlockTree,
+    tree::BlockTree, view_retention::RetainedTip,
 };
 use crate::{
     ChainPoint, ChainView, Effects, JobId, PeerId, Priority, RecoveredState,
@@ -96,7 +97,7 @@ pub(crate) struct Chain {
     tree: BlockTree,
     /// The end of the selected chain. A producer extends it.
     adopted_tip: BlockHash,
-    /// The executed part of the selected chain.
+    /// The executed part of the selected chain, or the chain of `retained_tip`.
     view: Arc<ChainView>,
     checkpoints: Checkpoints,
     /// The newest justified block that has been adopted. The selected chain contains it.
@@ -122,8 +123,7 @@ pub(crate) struct Chain {
     rolled_back_count: u64,
     invalid_count: u64,
     delays: BlockDelayMonitor,
-    /// When fork choice stops waiting for the execution of a sibling of the tip.
-    tie_deadline: Option<Timestamp>,
+    retained_tip: Option<RetainedTip>,
 }
 
 impl Chain {
@@ -160,7 +160,7 @@ impl Chain {
             rolled_back_count: 0,
             invalid_count: 0,
             delays: BlockDelayMonitor::default(),
-            tie_deadline: None,
+            retained_tip: None,
             config,
         }
     }
@@ -290,7 +290,10 @@ impl Chain {
             }
             ChainJobResult::BodyChecked { hash, result } => (
                 hash,
-                result.map(|block| self.insert_checked(effects, block)),
+                result.map(|block| {
+                    self.tree.insert_checked(block);
+                    self.select_chain(effects);
+                }),
             ),
             ChainJobResult::BlockApplied { hash, result } => (
                 hash,
@@ -326,9 +329,7 @@ impl Chain {
 
     pub fn handle_tick(&mut self, effects: &mut Effects) {
         self.header_sync.handle_tick(effects, &mut self.tree);
-        if (self.tie_deadline.take_if(|time| *time <= effects.now)).is_some() {
-            self.select_chain(effects);
-        }
+        self.release_view(effects, false);
         let justified = self.checkpoints.justified;
         // The chain through a required block, or a missing justified block or nominee, can win even
         // if it is shorter.

@@ -33,6 +33,8 @@ pub struct ChainLimits {
     pub draft_timeout: Duration,
     /// Three quarters of the minimum gap, if there is one: the most that Δ may be.
     pub max_block_delay: Option<Duration>,
+    /// How long the view may stay on a replaced tip. 98% of the blocks have a child by then.
+    pub view_retention: Duration,
     /// A peer's requests for headers beyond this rate are dropped.
     pub headers_per_s: u64,
     /// The farthest justified block that snapshot sync reaches. All bodies up to it are held in memory.
@@ -52,6 +54,7 @@ impl ChainLimits {
             draft_lead: (base.delta / 5).max(4 * TICK_INTERVAL),
             draft_timeout: (base.delta / 10).max(2 * TICK_INTERVAL),
             max_block_delay: base.timing.has_gap().then(|| base.min_gap * 3 / 4),
+            view_retention: base.block_interval * 2 * base.timing.has_gap().into(),
             headers_per_s: (HEADER_SERVICE_SPAN.div_duration_f64(base.block_interval) as u64)
                 .min(base.link_bytes_per_s / LINK_BYTES_PER_SERVED_HEADER)
                 .max(MIN_HEADERS_PER_S),

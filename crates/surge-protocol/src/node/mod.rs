@@ -235,6 +235,7 @@ impl Node {
                 .set_clock_leads(self.clock.get_peer_lead(), self.clock.get_own_lead());
             self.producer.needs_unique_blocks = self.finality.has_unknown_votes();
             self.producer.handle_tick(effects, sources, keys);
+            (self.chain).release_view(effects, self.producer.needs_parent_state(&self.chain, keys));
         }
         self.finality.update_linked_blocks(&self.chain);
         (self.finality).set_clock_step(effects.now.duration_since(self.clock.get_monotonic_time()));

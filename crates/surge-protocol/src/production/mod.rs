@@ -176,6 +176,12 @@ impl Producer {
         self.advance_tasks(effects, sources, keys);
     }
 
+    /// Returns whether a block, or the follow-ups of the adopted tip, need the view on that tip.
+    pub fn needs_parent_state(&self, chain: &Chain, keys: &PoolKeys) -> bool {
+        self.tasks.values().any(|(task, _)| task.lacks_parent_state)
+            || (chain.get_adopted_header()).is_some_and(|tip| tip.issuer() == keys.pool_id)
+    }
+
     pub fn handle_job_result(
         &mut self,
         effects: &mut Effects,

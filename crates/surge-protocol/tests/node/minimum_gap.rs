@@ -16,8 +16,12 @@ fn create_harness() -> Harness {
 }
 
 /// Returns two children of the tip that have bodies, the preferred one first. `is_same_slot` selects
-/// two pools' elections in one slot, instead of different slots.
-fn forge_siblings(harness: &Harness, is_same_slot: bool) -> [ForgedBlock; 2] {
+/// two pools' elections in one slot, instead of different slots. Each spends one of `fund_indexes`.
+fn forge_siblings(
+    harness: &Harness,
+    is_same_slot: bool,
+    fund_indexes: [usize; 2],
+) -> [ForgedBlock; 2] {
     let (network, parent) = (&harness.network, harness.get_tip());
     let (config, context) = (&network.config, parent.praos.context());
     let first_slot = config.get_slot(harness.now) + GAP_SLOTS;
@@ -36,7 +40,7 @@ fn forge_siblings(harness: &Harness, is_same_slot: bool) -> [ForgedBlock; 2] {
         let [_, last] = pair;
         pair = [last, elections.next().unwrap()];
     }
-    let mut fund_indexes = 0..;
+    let mut fund_indexes = fund_indexes.into_iter();
     pair.map(|(slot, mut keys, proof)| {
         let payment = network.create_payment(fund_indexes.next().unwrap());
         let body = BlockBody::new(Vec::new(), vec![payment.bytes().clone()]);
@@ -66,7 +70,7 @@ fn preferred_sibling_replaces_the_tip_only_within_its_gap() {
     for is_same_slot in [false, true] {
         for (age_slots, is_replaced) in [(GAP_SLOTS - 3, true), (GAP_SLOTS, false)] {
             let mut harness = create_harness();
-            let [winner, loser] = forge_siblings(&harness, is_same_slot);
+            let [winner, loser] = forge_siblings(&harness, is_same_slot, [0, 0]);
             harness.send_block(&loser);
             let config = harness.network.config.clone();
             harness.run_until(config.get_slot_start(loser.header.slot + age_slots));
@@ -81,7 +85,7 @@ fn preferred_sibling_replaces_the_tip_only_within_its_gap() {
 #[test]
 fn sibling_whose_check_ends_after_the_gap_does_not_replace_the_tip() {
     let mut harness = create_harness();
-    let [winner, loser] = forge_siblings(&harness, false);
+    let [winner, loser] = forge_siblings(&harness, false, [0, 0]);
     harness.send_block(&loser);
     harness.held_job_name = "adopt_block";
     harness.held_validations = Some(Vec::new());
@@ -97,7 +101,7 @@ fn sibling_whose_check_ends_after_the_gap_does_not_replace_the_tip() {
 #[test]
 fn losing_sibling_is_fetched_only_once_it_has_a_child() {
     let mut harness = create_harness();
-    let [winner, loser] = forge_siblings(&harness, false);
+    let [winner, loser] = forge_siblings(&harness, false, [0, 0]);
     let network = &harness.network;
     let parent = network.apply_block(&harness.get_tip(), &loser).unwrap();
     let child = network.forge_block(&parent, BlockContent::default());
@@ -130,27 +134,52 @@ fn node_reports_slow_blocks_only_while_a_third_of_them_approach_the_gap() {
     assert!(!send_blocks(1, 0));
 }
 
+/// Returns the tip that the node has last claimed to its peer.
+fn get_claimed_tip(harness: &Harness) -> Option<BlockHash> {
+    let mut messages = harness.chain_messages.iter().rev();
+    messages.find_map(|(_, message)| match message {
+        ChainMessage::Tip(tip) => Some(tip.hash),
+        _ => None,
+    })
+}
+
 #[test]
-fn view_moves_to_a_preferred_sibling_in_one_step_unless_its_execution_is_late() {
+fn view_stays_on_a_replaced_tip_until_its_sibling_is_executed_or_two_intervals_pass() {
+    for is_executed in [true, false] {
+        let mut harness = create_harness();
+        let [winner, loser] = forge_siblings(&harness, false, [0, 0]);
+        harness.send_block(&loser);
+        harness.held_job_name = "apply_block";
+        harness.held_validations = Some(Vec::new());
+        harness.send_block(&winner);
+        harness.run_for_ms(2_000);
+        assert_eq!(get_claimed_tip(&harness), Some(winner.header.hash()));
+        assert_eq!(harness.get_tip().hash, loser.header.hash());
+        if is_executed {
+            let [job] = harness.held_validations.take().unwrap().try_into().unwrap();
+            let result = harness.disk.run_job(job);
+            harness.handle_event(surge_protocol::Event::JobFinished(result));
+            assert_eq!(harness.get_tip().hash, winner.header.hash());
+        } else {
+            harness.run_for_ms(800);
+            assert_eq!(harness.get_tip().height, 0);
+        }
+    }
+}
+
+#[test]
+fn view_skips_a_sibling_that_omits_the_transactions_of_the_tip() {
     let mut harness = create_harness();
-    let [winner, loser] = forge_siblings(&harness, false);
+    let [winner, loser] = forge_siblings(&harness, false, [0, 1]);
+    let network = &harness.network;
+    let parent = network.apply_block(&harness.get_tip(), &winner).unwrap();
+    let child = network.forge_block(&parent, BlockContent::default());
     harness.send_block(&loser);
-    harness.held_job_name = "apply_block";
-    harness.held_validations = Some(Vec::new());
-    harness.send_message(ChainMessage::Header(winner.header.clone()));
-    harness.serve_block(&winner);
-    let has_execution_started = (0..500).any(|_| {
-        harness.run_for_ms(1);
-        !harness.held_validations.as_ref().unwrap().is_empty()
-    });
-    assert!(has_execution_started);
+    harness.send_block(&winner);
+    assert_eq!(get_claimed_tip(&harness), Some(winner.header.hash()));
     assert_eq!(harness.get_tip().hash, loser.header.hash());
-    harness.run_for_ms(100);
-    assert_eq!(harness.get_tip().height, 0);
-    let mut messages = harness.chain_messages.iter();
-    assert!(messages.any(|(_, message)| {
-        matches!(message, ChainMessage::Tip(tip) if tip.hash == winner.header.hash())
-    }));
+    harness.send_block(&child);
+    assert_eq!(harness.get_tip().hash, child.header.hash());
 }
 
 #[test]
@@ -170,8 +199,11 @@ fn leader_forges_if_an_earlier_sibling_ends_the_gap_after_its_draft_was_due() {
         };
         let slot = (first_slot..).find(is_leader).unwrap();
         let [earlier, later] = [2 * GAP_SLOTS, GAP_SLOTS - 1].map(|lead_slots| {
+            // The view stays on the later block, whose payment the earlier one omits.
+            let payment = (lead_slots < GAP_SLOTS).then(|| harness.network.create_payment(0));
             let content = BlockContent {
                 min_slot: slot.saturating_sub(lead_slots),
+                transactions: Vec::from_iter(payment),
                 ..BlockContent::default()
             };
             harness.forge_block(&parent, content)
@@ -187,4 +219,5 @@ fn leader_forges_if_an_earlier_sibling_ends_the_gap_after_its_draft_was_due() {
     harness.send_block(&earlier);
     let tip = harness.get_tip().header.clone().unwrap();
     assert_eq!((tip.slot, tip.parent_hash), (slot, earlier.header.hash()));
+    assert_eq!(harness.get_metric("lag_empty_blocks_total", None), 0);
 }
