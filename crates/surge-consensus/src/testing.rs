@@ -40,6 +40,15 @@ pub struct ForgedBlock {
     pub inputs: Vec<EbInput>,
 }
 
+/// Sets a block every 2.5 s, rounds of 5 s and a depth of 20, for a test whose slots, heights or rates
+/// derive from those. It keeps the minimum gap.
+pub fn set_long_intervals(genesis: &mut Genesis) {
+    let consensus = &mut genesis.consensus;
+    consensus.slots_per_block = 20;
+    consensus.checkpoint_round_ms = 5_000;
+    consensus.confirmation_depth = 20;
+}
+
 /// A genesis with every secret key of its pools and of one funded wallet.
 #[derive(Clone, Debug)]
 pub struct TestNetwork {

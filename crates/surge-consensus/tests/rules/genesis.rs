@@ -6,7 +6,7 @@ use crate::*;
 
 #[test]
 fn an_unsafe_parameter_is_named_in_the_error() {
-    let network = create_network();
+    let network = create_praos_network();
     let unsafe_values = [
         ("/version", 2),
         ("/start_time_s", 1_800_000_000_000),
@@ -69,7 +69,7 @@ fn a_key_file_is_checked_when_it_is_loaded() {
 
 #[test]
 fn committee_of_a_new_genesis_holds_a_quorum() {
-    let mut genesis = create_network().genesis.clone();
+    let mut genesis = create_praos_network().genesis.clone();
     genesis.consensus.committee_size = 3;
     genesis.build().unwrap();
     genesis.consensus.committee_size = 2;

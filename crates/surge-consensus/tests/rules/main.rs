@@ -35,6 +35,14 @@ fn create_network() -> TestNetwork {
     TestNetwork::new(ChainRule::Pipelined, &STAKES)
 }
 
+fn create_praos_network() -> TestNetwork {
+    TestNetwork::with_genesis(ChainRule::Pipelined, &STAKES, |genesis| {
+        genesis
+            .consensus
+            .set_min_gap(surge_consensus::PRAOS_GAP_SLOTS)
+    })
+}
+
 fn create_versioned_network(chain_rule: ChainRule, version: ProtocolVersion) -> TestNetwork {
     TestNetwork::with_genesis(chain_rule, &STAKES, |genesis| {
         genesis.reset_to_version(version)

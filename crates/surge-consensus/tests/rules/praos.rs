@@ -121,7 +121,7 @@ fn a_valid_proof_above_the_threshold_is_rejected() {
 
 #[test]
 fn leadership_is_proportional_to_stake() {
-    let network = create_network();
+    let network = create_praos_network();
     let (context, keys) = (
         network.genesis_block.praos.context(),
         network.get_pool_keys(0),
@@ -182,7 +182,7 @@ fn a_new_operational_certificate_revokes_the_old_one() {
 
 #[test]
 fn the_tie_break_applies_only_within_delta() {
-    let network = create_network();
+    let network = create_praos_network();
     let create_header = |height, slot, randomness| {
         forge_edited(&network, |fields, _| {
             (fields.height, fields.slot) = (height, slot);

@@ -33,6 +33,7 @@ fn create_gap_network() -> TestNetwork {
 fn change_timing(version: ProtocolVersion) -> (TestNetwork, [Arc<AppliedBlock>; 3]) {
     let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |genesis| {
         genesis.reset_to_version(version);
+        genesis.consensus.set_min_gap(PRAOS_GAP_SLOTS);
         genesis.consensus.epoch_length_slots = EPOCH_SLOTS;
     });
     let changes = create_changes(&GAP_CHANGES);
@@ -212,7 +213,8 @@ fn a_genesis_needs_version_5_for_a_gap_and_a_flag_for_a_low_depth() {
 /// The expected values are the table of `docs/security.md`.
 #[test]
 fn stake_bound_of_each_rule_follows_the_delay() {
-    let [praos, gap] = [create_network(), create_gap_network()].map(|network| network.genesis);
+    let [praos, gap] =
+        [create_praos_network(), create_gap_network()].map(|network| network.genesis);
     let compute_permille = |genesis: &Genesis, delays: &BlockDelays| {
         let bound = compute_stake_bound(&genesis.get_timing(), 125, delays)?;
         Some((1_000.0 * bound).round() as u64)

@@ -333,7 +333,11 @@ fn a_search_for_ancestors_is_charged_even_if_the_submission_is_invalid() {
 
 #[test]
 fn costly_transactions_have_a_work_budget_that_ordinary_ones_do_not_need() {
-    let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+    let network = TestNetwork::with_genesis(
+        ChainRule::Pipelined,
+        &[1],
+        surge_consensus::testing::set_long_intervals,
+    );
     let mut node = TestNode::new(&network);
     let costly = Vec::from_iter((0..60).map(|index| create_costly(&network, index)));
     let is_postponed = |transaction: &Transaction| {

@@ -24,7 +24,11 @@ pub type Transaction = Arc<VerifiedTransaction>;
 pub const STEP: Duration = Duration::from_millis(100);
 
 pub fn create_network() -> TestNetwork {
-    TestNetwork::new(ChainRule::Pipelined, &[1; 3])
+    TestNetwork::with_genesis(
+        ChainRule::Pipelined,
+        &[1; 3],
+        surge_consensus::testing::set_long_intervals,
+    )
 }
 
 /// The budget rate of a network that carries 10 payments a second.
@@ -32,6 +36,7 @@ pub const SLOW_BYTES_PER_S: u64 = 5_000;
 
 pub fn create_slow_network() -> TestNetwork {
     TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {
+        surge_consensus::testing::set_long_intervals(genesis);
         genesis.parameters.budget_rate_bytes_s = SLOW_BYTES_PER_S;
         genesis.parameters.budget_depth_bytes = 32 * SLOW_BYTES_PER_S;
         genesis.parameters.budget_burst_bytes = 12 * SLOW_BYTES_PER_S;

@@ -214,7 +214,7 @@ fn node_without_bundles_relays_only_compact_segments_and_not_for_long() {
 
 /// Returns the number of headers that the node serves to a pool in `duration_s`.
 fn count_served_headers(duration_s: u64) -> usize {
-    let mut harness = Harness::new(ChainRule::Pipelined);
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, set_long_intervals);
     let blocks = harness.create_fork(&harness.get_tip(), 32);
     harness.announce_tip(&blocks[31]);
     for _ in 0..10 * duration_s {

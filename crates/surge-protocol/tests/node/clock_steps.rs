@@ -17,6 +17,7 @@ const STEP: Duration = Duration::from_secs(40);
 /// Returns a node with evidence of a majority, whose time has just begun to slow down for [`STEP`].
 fn create_slowed_node() -> Harness {
     let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        surge_consensus::testing::set_long_intervals(genesis);
         genesis.consensus.confirmation_depth = 1;
     });
     let blocks = harness.create_fork(&harness.get_tip(), 2);

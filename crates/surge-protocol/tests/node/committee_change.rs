@@ -38,6 +38,7 @@ fn run_until_committee_change(
     start_delay_s: u64,
 ) -> (Harness, Arc<AppliedBlock>) {
     let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        surge_consensus::testing::set_long_intervals(genesis);
         for (pool, percent) in genesis.ledger.pools.iter_mut().zip(percents) {
             pool.stake = percent * 10_000_000;
         }

@@ -34,7 +34,7 @@ pub fn certify_link(
 #[test]
 fn node_confirms_with_an_older_proof_before_it_reaches_the_newest_finalized_block() {
     for (signer_count, expected_height) in [(2, 40), (1, 0)] {
-        let mut harness = Harness::new(ChainRule::Pipelined);
+        let mut harness = Harness::with_genesis(ChainRule::Pipelined, set_long_intervals);
         let (mut forged, mut chain) = (Vec::new(), vec![harness.get_tip()]);
         for height in 0..100 {
             let block = harness.forge_block(&chain[height], BlockContent::default());

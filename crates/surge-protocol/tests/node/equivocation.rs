@@ -144,7 +144,10 @@ fn node_votes_on_a_chain_through_the_third_header_of_an_election() {
 
 #[test]
 fn two_adopted_blocks_exclude_a_third_while_execution_lags() {
-    let mut harness = Harness::new(ChainRule::Pipelined);
+    // Only plain Praos fetches a sibling that would lose the tie.
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.consensus.set_min_gap(PRAOS_GAP_SLOTS)
+    });
     // The peer does not serve this EB, so no block after its announcement is executed.
     let data = harness.create_endorser_block(10..20);
     let ancestors = harness

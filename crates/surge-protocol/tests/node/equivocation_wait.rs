@@ -64,7 +64,7 @@ fn valid_eb_earns_one_vote_after_the_equivocation_wait() {
         (ChainRule::Cip164, ProtocolVersion::V4, 1_000, 0, 3_000),
     ] {
         let mut harness = Harness::with_genesis(chain_rule, |genesis| {
-            genesis.parameters.protocol_version = version;
+            genesis.reset_to_version(version);
             genesis.consensus.slot_length_ms = slot_length_ms;
         });
         let (block, slot_start) = forge_announcement(&mut harness);
@@ -215,7 +215,7 @@ fn forge_follow_up(harness: &mut Harness, index: u16) -> (ForgedBlock, FollowUp)
 fn follow_up_that_precedes_its_anchor_is_relayed_after_it() {
     for version in [ProtocolVersion::V4, ProtocolVersion::LATEST] {
         let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
-            genesis.parameters.protocol_version = version
+            genesis.reset_to_version(version)
         });
         harness.join_mesh(PeerId(100), 1);
         let (block, follow_up) = forge_follow_up(&mut harness, 1);
@@ -235,7 +235,7 @@ fn follow_up_that_precedes_its_anchor_is_relayed_after_it() {
 fn superseded_follow_up_earns_no_vote_although_the_tip_names_it() {
     for (version, is_child_late) in [(4, false), (4, true)] {
         let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
-            genesis.parameters.protocol_version = ProtocolVersion(version)
+            genesis.reset_to_version(ProtocolVersion(version))
         });
         let (block, follow_up) = forge_follow_up(&mut harness, 20);
         harness.send_block(&block);

@@ -32,7 +32,11 @@ fn assert_no_vote(harness: &Harness) {
 /// Returns a pool with 40% of stake. The other pools have 30%, 29% and 1%.
 fn create_large_pool() -> Harness {
     let stakes = [30, 29, 1, 40].map(|percent| percent * 10_000_000);
-    let mut harness = Harness::with_stakes(ChainRule::Pipelined, stakes, |_| {});
+    let mut harness = Harness::with_stakes(
+        ChainRule::Pipelined,
+        stakes,
+        surge_consensus::testing::set_long_intervals,
+    );
     // A pool that starts in the first round of votes needs no record.
     harness.run_rounds(2);
     harness

@@ -24,6 +24,7 @@ pub fn certify_last_vote(harness: &mut Harness) -> CheckpointLink {
 fn withheld_certificate_reverts_no_chain_that_leads_by_more_than_the_nominee_weight() {
     for (lead, is_reverted) in [(NOMINEE_WEIGHT, true), (NOMINEE_WEIGHT + 1, false)] {
         let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+            surge_consensus::testing::set_long_intervals(genesis);
             genesis.consensus.security_parameter = 100;
             genesis.consensus.allow_weak_settlement = true;
         });
@@ -77,7 +78,10 @@ fn withheld_certificate_reverts_no_chain_that_leads_by_more_than_the_nominee_wei
 
 /// Returns a node on the first 21 of 22 blocks, and its vote that nominates the first.
 pub fn vote_for_first_nominee() -> (Harness, Vec<std::sync::Arc<AppliedBlock>>, CheckpointLink) {
-    let mut harness = Harness::new(ChainRule::Pipelined);
+    let mut harness = Harness::with_genesis(
+        ChainRule::Pipelined,
+        surge_consensus::testing::set_long_intervals,
+    );
     let blocks = harness.create_fork(&harness.get_tip(), 22);
     harness.announce_tip(&blocks[20]);
     certify_last_vote(&mut harness);
@@ -162,6 +166,7 @@ fn votes_with_and_without_the_nominee_are_evidence_together_and_reveal_a_cool_do
     // Pool 0 has 40% of the stake, so its vote for both links must count once.
     for (other_pool_index, is_ready) in [(0, false), (1, true)] {
         let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+            surge_consensus::testing::set_long_intervals(genesis);
             for (pool, percent) in genesis.ledger.pools.iter_mut().zip([40, 20, 40]) {
                 pool.stake = percent * 10_000_000;
             }

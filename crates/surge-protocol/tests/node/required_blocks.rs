@@ -12,6 +12,7 @@ use crate::{
 
 fn create_harness() -> Harness {
     Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        surge_consensus::testing::set_long_intervals(genesis);
         genesis.consensus.confirmation_depth = 2;
         genesis.consensus.epoch_length_slots = 400;
     })

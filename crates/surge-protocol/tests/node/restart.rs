@@ -487,6 +487,7 @@ fn new_node_replays_two_restarts_across_epochs_although_a_peer_sends_a_lost_cert
         lost_proof,
         ..
     } = lose_history_of(create_harness(|genesis| {
+        surge_consensus::testing::set_long_intervals(genesis);
         genesis.consensus.epoch_length_slots = 400
     }));
     harness.restart_chain(&kept[4], true);

@@ -107,6 +107,7 @@ impl Harness {
 /// Returns a node that has confirmed the third of the five returned blocks.
 pub fn create_confirmed_chain() -> (Harness, Vec<Arc<AppliedBlock>>) {
     let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        set_long_intervals(genesis);
         genesis.consensus.confirmation_depth = 2
     });
     harness.run_rounds(3);
@@ -297,7 +298,7 @@ fn headers_without_bodies_do_not_stop_a_synced_pool() {
 
 #[test]
 fn node_on_an_empty_disk_is_not_synced_before_it_has_executed_the_justified_block() {
-    let mut harness = Harness::new(ChainRule::Pipelined);
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, set_long_intervals);
     let withheld = harness.create_endorser_block(0..10);
     let prefix = (harness.network).commit_endorser_block(&harness.get_tip(), &withheld, &[]);
     let blocks = harness.create_fork(&prefix[1], 25);

@@ -83,7 +83,7 @@ fn no_vote_follows_a_second_header_of_the_same_election() {
     let cases = [(4, 0, 0), (4, 1_000, 0), (4, 1_100, 1)];
     for (version, delay_ms, expected_vote_count) in cases {
         let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
-            genesis.parameters.protocol_version = surge_ledger::ProtocolVersion(version)
+            genesis.reset_to_version(surge_ledger::ProtocolVersion(version))
         });
         let [first, second] = [0..10, 10..20]
             .map(|funds| harness.diffuse_endorser_block(funds))

@@ -20,7 +20,7 @@ fn create_network() -> Network {
         genesis.consensus.epoch_length_slots = 240;
         genesis.consensus.confirmation_depth = 2;
     });
-    let mut network = Network::new(&fixture, 70);
+    let mut network = Network::new(&fixture, 130);
     network.connect_mesh();
     network.run_for(ROUND / 2);
     network
@@ -142,7 +142,11 @@ fn certificate_from_a_peer_takes_effect_only_when_verified_and_durable() {
 
 #[test]
 fn checkpoint_votes_follow_the_flood_of_a_header_and_survive_the_loss_of_its_producer() {
-    let fixture = TestNetwork::new(ChainRule::Pipelined, &[1_000; 40]);
+    let fixture = TestNetwork::with_genesis(
+        ChainRule::Pipelined,
+        &[1_000; 40],
+        surge_consensus::testing::set_long_intervals,
+    );
     let count_received_votes = |has_flood: bool, root_partition| {
         let mut network = Network::new(&fixture, 2);
         network.connect_mesh();

@@ -19,7 +19,7 @@ use crate::{
 };
 
 const SCENARIO: &str = "seed = 1
-chain = { confirmation_depth = 2, slot_length_ms = 250, checkpoint_round_ms = 10000 }
+chain = { slots_per_block = 20, confirmation_depth = 2, slot_length_ms = 250, checkpoint_round_ms = 10000 }
 network = { node_count = 5, stake_distribution = 'uniform', region_weights = [1], region_rtt_ms = [[30]] }
 load = { trader_count = 10, phases = [{ duration_s = 300, tx_per_s = 0.1 }] }";
 const BLOCK_INTERVAL_MS: RunTime = 10_000;
