@@ -16,6 +16,9 @@ pub(super) const CONVERGENCE_TIMEOUT_MS: RunTime = 60_000;
 /// The checkpoint rounds in which a deep block must confirm. It takes up to four without a
 /// fault: one until the next vote, and one each to nominate, justify and finalize.
 const CONFIRMATION_TIMEOUT_ROUNDS: u64 = 6;
+/// A pool votes only for blocks that it has executed, and shorter rounds do not shorten its execution
+/// lag. In a run with a CPU shortage, they therefore count as this long.
+const MIN_STARVED_ROUND_MS: u64 = 5_000;
 
 pub(super) fn check_liveness(
     history: &History,
@@ -116,8 +119,10 @@ fn check_confirmation_delay(
     findings: &mut Findings,
 ) {
     let timeline = &history.timelines[node];
+    let is_starved = (history.record.faults.iter()).any(|fault| fault.kind == FaultKind::SlowCpu);
     let round_ms = (history.get_timing(u64::MAX).checkpoint_round_ms)
-        .max(history.consensus.checkpoint_round_ms);
+        .max(history.consensus.checkpoint_round_ms)
+        .max(MIN_STARVED_ROUND_MS * u64::from(is_starved));
     let timeout_ms = (CONFIRMATION_TIMEOUT_ROUNDS * round_ms) as RunTime;
     let start_ms = period.start + compute_recovery_ms(history, node, period.start, timeout_ms);
     for (state, span) in timeline.iter_states(start_ms..period.end.saturating_sub(timeout_ms)) {
