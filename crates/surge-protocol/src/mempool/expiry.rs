@@ -280,9 +280,12 @@ impl Mempool {
 
     /// Applies the outcomes that the newly confirmed `batch` makes final.
     pub(super) fn finalize_batch(&mut self, batch: AppliedBatch) {
-        let outcomes = self.local.iter_entries().filter_map(|entry| {
+        let has_expired = self.local.sizes().expired_bytes > 0;
+        let unselected = self.local.iter_batch(None).take_while(|_| has_expired);
+        let entries = self.local.iter_batch(Some(batch.id)).chain(unselected);
+        let outcomes = entries.filter_map(|entry| {
             let outcome = match entry.stage {
-                Stage::Selected(id) if id == batch.id => FinalOutcome::Confirmed,
+                Stage::Selected(_) => FinalOutcome::Confirmed,
                 Stage::Expired(_) => {
                     FinalOutcome::Expired(batch.describe_conflict(&entry.transaction)?)
                 }

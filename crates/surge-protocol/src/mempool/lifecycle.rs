@@ -131,8 +131,7 @@ impl Mempool {
     pub(super) fn follow_change(&mut self, effects: &mut Effects, change: &Change) {
         let now = effects.now;
         for batch in change.iter_removed() {
-            let removed_stage = Stage::Selected(batch.id);
-            for id in self.local.collect_ids(|entry| entry.stage == removed_stage) {
+            for id in self.local.collect_batch_ids(Some(batch.id), |_| true) {
                 self.local.set_stage(&id, Stage::Suspended(now), now);
             }
         }
@@ -148,16 +147,19 @@ impl Mempool {
             .has_eb_validity_bounds;
         let has_passed = |ttl| is_ttl_binding && ttl <= self.views.chain.tip().slot;
         let has_new_tip = !change.new.blocks.is_empty() || !change.old.blocks.is_empty();
-        let affected_ids = self.local.collect_ids(|entry| match entry.stage {
-            Stage::Selected(_) => false,
-            stage if !stage.is_expired() && entry.transaction.ttl().is_some_and(has_passed) => true,
-            _ if has_new_tip && entry.transaction.has_stake_actions() => true,
-            // A commit decides a conflict without adding a batch.
-            Stage::Suspended(_) if !change.new.blocks.is_empty() => true,
-            _ => batches
-                .iter()
-                .any(|batch| batch.affects(&entry.transaction)),
-        });
+        let affected_ids = self
+            .local
+            .collect_batch_ids(None, |entry| match entry.stage {
+                stage if !stage.is_expired() && entry.transaction.ttl().is_some_and(has_passed) => {
+                    true
+                }
+                _ if has_new_tip && entry.transaction.has_stake_actions() => true,
+                // A commit decides a conflict without adding a batch.
+                Stage::Suspended(_) if !change.new.blocks.is_empty() => true,
+                _ => batches
+                    .iter()
+                    .any(|batch| batch.affects(&entry.transaction)),
+            });
         self.revalidate_transactions(effects, affected_ids);
     }
 
@@ -172,9 +174,7 @@ impl Mempool {
     }
 
     pub(super) fn mark_selected(&mut self, batch: AppliedBatch) {
-        let ids = self.local.collect_ids(|entry| {
-            !entry.stage.is_selected() && batch.contains(&entry.transaction.id())
-        });
+        let ids = self.local.collect_unselected_ids(|id| batch.contains(id));
         let entries = ids.iter().filter_map(|id| self.local.get_entry(id));
         // Under overload, ever fewer nodes admit each copy, so help from them counts half.
         let own_bytes = entries

@@ -18,6 +18,7 @@ use super::{
     backlog_lists::{BacklogKey, compute_backlog_key},
     batches::BatchId,
     fees::{FeeHistogram, FeeLevel, PackageFees},
+    id_index::{BatchIndex, ChildIndex},
     pending::{
         ListedTransactions, ReaderIndex, Tracked, TrackedChange, TrackedTransactions, Visibility,
     },
@@ -58,6 +59,13 @@ impl Stage {
 
     pub fn is_selected(self) -> bool {
         matches!(self, Self::Selected(_))
+    }
+
+    fn get_batch(self) -> Option<BatchId> {
+        match self {
+            Self::Selected(batch) => Some(batch),
+            _ => None,
+        }
     }
 
     pub fn is_suspended(self) -> bool {
@@ -311,8 +319,9 @@ impl StageIndex {
 #[derive(Debug, Default)]
 pub(super) struct LocalTransactions {
     entries: IndexMap<TransactionId, Entry, RandomState>,
-    /// Pairs of a parent, tracked or not, and a tracked transaction that spends or reads its output.
-    children: BTreeSet<(TransactionId, Option<TransactionId>)>,
+    /// By parent, tracked or not, the tracked transactions that spend or read its outputs.
+    children: ChildIndex,
+    batches: BatchIndex,
     /// Pairs of a [`get_stake_account`] and a tracked transaction with an action on it.
     stake_writers: BTreeSet<(Option<Credential>, Option<TransactionId>)>,
     index: StageIndex,
@@ -356,6 +365,12 @@ impl ListedTransactions for LocalTransactions {
     fn iter_readers(&self, reference: OutputReference) -> impl Iterator<Item = TransactionId> {
         self.index.readers.iter_readers(reference)
     }
+}
+
+fn sort_by_admission<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<TransactionId> {
+    let mut pairs = Vec::from_iter(entries.map(|entry| (entry.sequence, entry.transaction.id())));
+    pairs.sort_unstable_by_key(|(sequence, _)| *sequence);
+    pairs.into_iter().map(|(_, id)| id).collect()
 }
 
 /// Returns the account that `action` changes, or `None` if it changes a pool.
@@ -433,8 +448,7 @@ impl LocalTransactions {
 
     /// Iterates over the tracked transactions that spend or read an output of `parent`.
     pub fn iter_children(&self, parent: TransactionId) -> impl Iterator<Item = TransactionId> {
-        let pairs = self.children.range((parent, None)..);
-        pairs.map_while(move |(id, child)| child.filter(|_| *id == parent))
+        self.children.iter_children(parent)
     }
 
     /// Returns `roots`, followed by their descendants through the stages that match.
@@ -455,12 +469,34 @@ impl LocalTransactions {
 
     /// Returns the matching transactions in order of admission.
     pub fn collect_ids(&self, is_match: impl Fn(&Entry) -> bool) -> Vec<TransactionId> {
-        let mut matches: Vec<_> = self
-            .iter_entries()
-            .filter(|entry| is_match(entry))
-            .collect();
-        matches.sort_unstable_by_key(|entry| entry.sequence);
-        matches.iter().map(|entry| entry.transaction.id()).collect()
+        sort_by_admission(self.iter_entries().filter(|entry| is_match(entry)))
+    }
+
+    /// Like [`Self::collect_ids`], among those of [`Self::iter_batch`].
+    pub fn collect_batch_ids(
+        &self,
+        batch: Option<BatchId>,
+        is_match: impl Fn(&Entry) -> bool,
+    ) -> Vec<TransactionId> {
+        sort_by_admission(self.iter_batch(batch).filter(|entry| is_match(entry)))
+    }
+
+    /// Like [`Self::collect_batch_ids`] without a batch, but reads only the matching entries.
+    pub fn collect_unselected_ids(
+        &self,
+        is_match: impl Fn(&TransactionId) -> bool,
+    ) -> Vec<TransactionId> {
+        let ids = self.batches.iter_ids(None).filter(|id| is_match(id));
+        sort_by_admission(ids.map(|id| &self.entries[id]))
+    }
+
+    /// Iterates over the transactions that `batch` has selected, or that none has.
+    pub fn iter_batch(&self, batch: Option<BatchId>) -> impl Iterator<Item = &Entry> {
+        self.batches.iter_ids(batch).map(|id| &self.entries[id])
+    }
+
+    pub fn batches(&self) -> &BatchIndex {
+        &self.batches
     }
 
     /// Returns `head`, or first its queued ancestors.
@@ -592,9 +628,10 @@ impl LocalTransactions {
 
     fn add_entry(&mut self, entry: Entry) {
         let id = entry.transaction.id();
-        let inputs = entry.transaction.iter_dependencies();
-        self.children
-            .extend(inputs.map(|input| (input.transaction_id, Some(id))));
+        for input in entry.transaction.iter_dependencies() {
+            self.children.insert_child(input.transaction_id, id);
+        }
+        self.batches.insert_id(entry.stage.get_batch(), id);
         let actions = entry.transaction.stake_actions().iter();
         (self.stake_writers).extend(actions.map(|action| (get_stake_account(action), Some(id))));
         self.index.insert_entry(&entry);
@@ -610,8 +647,9 @@ impl LocalTransactions {
                 .remove(&(get_stake_account(action), Some(*id)));
         }
         for input in entry.transaction.iter_dependencies() {
-            self.children.remove(&(input.transaction_id, Some(*id)));
+            self.children.remove_child(input.transaction_id, *id);
         }
+        self.batches.remove_id(entry.stage.get_batch(), id);
         if !entry.stage.is_selected() {
             self.changes.insert(entry.sequence, None);
         }
@@ -629,6 +667,10 @@ impl LocalTransactions {
         };
         let visibility = entry.get_visibility();
         self.index.remove_entry(entry);
+        if entry.stage.get_batch() != stage.get_batch() {
+            self.batches.remove_id(entry.stage.get_batch(), id);
+            self.batches.insert_id(stage.get_batch(), *id);
+        }
         (entry.stage, entry.deadline) = (stage, deadline.into());
         self.index.insert_entry(entry);
         if entry.get_visibility() != visibility {

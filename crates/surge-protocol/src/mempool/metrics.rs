@@ -1,29 +1,23 @@
 //! The counters and gauges of [`Mempool`].
 
-use foldhash::HashSet;
-
 use super::{
-    Mempool,
-    fees::FeeLevel,
-    lane::LaneState,
-    local::{QueueClass, Stage},
-    overload::MAX_BURST_WAIT,
+    Mempool, fees::FeeLevel, lane::LaneState, local::QueueClass, overload::MAX_BURST_WAIT,
 };
 use crate::{Metric, metric::list_metrics};
 
 impl Mempool {
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         let (local, counters) = (self.local.sizes(), &self.counters);
-        let uncommitted: HashSet<_> = self
-            .views
-            .iter_uncommitted()
-            .map(|batch| batch.id)
-            .collect();
-        let pending = self.local.iter_entries().filter(|entry| match entry.stage {
-            Stage::Selected(batch) => uncommitted.contains(&batch),
-            stage => !stage.is_expired(),
-        });
-        let pending_count = pending.count();
+        let batches = self.local.batches();
+        let unselected_count = match local.expired_bytes {
+            0 => batches.count_ids(None),
+            _ => (self.local.iter_batch(None))
+                .filter(|entry| !entry.stage.is_expired())
+                .count(),
+        };
+        let uncommitted = self.views.iter_uncommitted();
+        let pending_count = unselected_count
+            + (uncommitted.map(|batch| batches.count_ids(Some(batch.id)))).sum::<usize>();
         let (flow, prices) = (&self.flow, self.flow.prices());
         let wait = flow.predict_wait(local);
         let queue_limit = local.count_queued_bytes()

@@ -33,6 +33,7 @@ mod fee_floor;
 mod fees;
 mod flow;
 mod forwarding;
+mod id_index;
 mod lane;
 mod lifecycle;
 mod local;

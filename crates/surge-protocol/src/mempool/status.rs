@@ -3,14 +3,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use foldhash::HashSet;
 use surge_consensus::Timestamp;
 use surge_ledger::TransactionId;
 
 use super::{
     Mempool,
     batches::{Change, Views, iter_block_batches},
-    local::{Stage, Verification},
+    local::Verification,
     pending::PendingChange,
 };
 use crate::{
@@ -147,11 +146,8 @@ impl Mempool {
 
     /// Returns the time since the admission of each tracked transaction in the new blocks of `change`.
     pub(super) fn measure_latencies(&self, now: Timestamp, change: &Change) -> Vec<Duration> {
-        let new_ids: HashSet<_> = iter_block_batches(&change.new.blocks)
-            .map(|batch| batch.id)
-            .collect();
-        (self.local.iter_entries())
-            .filter(|entry| matches!(entry.stage, Stage::Selected(id) if new_ids.contains(&id)))
+        iter_block_batches(&change.new.blocks)
+            .flat_map(|batch| self.local.iter_batch(Some(batch.id)))
             .map(|entry| now.duration_since(self.config.get_slot_start(entry.admitted_slot)))
             .collect()
     }
