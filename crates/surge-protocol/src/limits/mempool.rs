@@ -16,6 +16,9 @@ const TYPICAL_TRANSACTION_BYTES: u64 = 412;
 /// Work of selecting a common transaction, with an allowance for failed candidates.
 const TYPICAL_SELECTION_WORK: Work = 40_000;
 const MIN_EB_TRANSACTION_LIMIT: u64 = 8_000;
+/// Scripts get this fraction of the work budget, but at least four fifths of a core.
+const SCRIPT_BUDGET_DIVISOR: u64 = 3;
+const MIN_SCRIPT_WORK_PER_S: Work = 800_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct MempoolLimits {
@@ -67,10 +70,10 @@ impl MempoolLimits {
     ) -> Self {
         let max_eb_transactions = match config.chain_rule {
             ChainRule::Cip164 => 60_000,
-            // The upper bound is what one core selects within the lead time of a draft.
+            // The deadline of its draft and `max_eb_ns` also bound an EB.
             ChainRule::Pipelined => (base.count_budget_bytes(MAX_EB_DURATION)
                 / TYPICAL_TRANSACTION_BYTES)
-                .clamp(MIN_EB_TRANSACTION_LIMIT, 32_000),
+                .max(MIN_EB_TRANSACTION_LIMIT),
         };
         let (lane, block_interval_ms) = (&base.timing, base.block_interval.as_millis() as u64);
         let body_bytes_per_s = parameters.max_body_bytes * 1_000 / block_interval_ms;
@@ -83,10 +86,12 @@ impl MempoolLimits {
             .max(1);
         let (max_eb_script_work, eb_interval_ms) = match config.chain_rule {
             ChainRule::Cip164 => (parameters.get_work_limits().max_eb_ns, block_interval_ms),
-            ChainRule::Pipelined => (
-                lane.follow_up_interval_ms * 800_000,
-                lane.follow_up_interval_ms,
-            ),
+            ChainRule::Pipelined => {
+                let budget_ns_s = parameters.work.map_or(0, |limits| limits.budget_rate_ns_s);
+                let rate_ns_s = (budget_ns_s / SCRIPT_BUDGET_DIVISOR).max(MIN_SCRIPT_WORK_PER_S);
+                let interval_ms = lane.follow_up_interval_ms;
+                ((rate_ns_s / 1_000).saturating_mul(interval_ms), interval_ms)
+            }
         };
         Self {
             max_tracked_bytes: base.memory_budget_bytes / 1_000 * 32,
