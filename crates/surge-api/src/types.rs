@@ -265,7 +265,18 @@ pub struct SubmitBatchRequest {
 
 /// Bytes as a hexadecimal string.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HexBytes(#[serde(with = "hex")] pub Vec<u8>);
+pub struct HexBytes(
+    #[serde(
+        serialize_with = "hex::serialize",
+        deserialize_with = "deserialize_hex"
+    )]
+    pub Vec<u8>,
+);
+
+/// `hex` takes several microseconds for one transaction.
+fn deserialize_hex<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    const_hex::decode(String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+}
 
 /// The result of one submission of a batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -129,8 +129,20 @@ macro_rules! impl_byte_formats {
 macro_rules! define_byte_array {
     ($(#[$attribute:meta])* $name:ident, $length:expr) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq)]
         pub struct $name(pub [u8; $length]);
+
+        impl std::hash::Hash for $name {
+            /// A hasher inlines its code for words, but not that for a slice.
+            #[inline]
+            fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+                let (words, rest) = self.0.as_chunks();
+                words.iter().for_each(|word| hasher.write_u128(u128::from_le_bytes(*word)));
+                if !rest.is_empty() {
+                    hasher.write(rest);
+                }
+            }
+        }
 
         impl Ord for $name {
             /// Lexicographic. The first word nearly always decides, without a call of `memcmp`.

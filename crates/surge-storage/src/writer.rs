@@ -7,6 +7,7 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use fjall::OwnedWriteBatch;
+use itertools::Itertools;
 use minicbor::bytes::ByteSlice;
 use surge_consensus::{AppliedBlock, Height, StakeSnapshot};
 use surge_crypto::codec;
@@ -280,7 +281,11 @@ impl<'a> BatchBuilder<'a> {
         self.store_state(block)?;
         self.end_leases(block);
         self.remove_headers(..=block.height);
-        iter_ids(block).for_each(|id| self.close_admission(id));
+        // The engine's skip list takes sorted keys with fewer cache misses.
+        let admitted_ids = iter_ids(block).filter(|id| self.writer.open_admissions.contains(id));
+        for id in admitted_ids.sorted_unstable() {
+            self.close_admission(id);
+        }
         Ok(())
     }
 
