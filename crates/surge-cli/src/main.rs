@@ -1,5 +1,6 @@
 //! The `surge` command: arguments and output. Each subcommand has a module in `commands`.
 
+mod allocator;
 mod commands;
 mod logging;
 mod progress;
@@ -28,10 +29,6 @@ struct Arguments {
     #[command(subcommand)]
     command: commands::Command,
 }
-
-/// Allocation is a tenth of a loaded node's CPU time with the system allocator.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     let Arguments {

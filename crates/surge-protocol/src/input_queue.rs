@@ -11,6 +11,13 @@ use crate::{PeerId, Priority};
 /// of its messages, so a strict order would let it starve the others.
 const URGENT_MESSAGES_PER_ROUND: usize = 32;
 
+impl Priority {
+    /// Returns whether the messages of this stream yield to headers, announcements and votes.
+    pub fn is_bulk(self) -> bool {
+        self > Self::Vote
+    }
+}
+
 /// Yields results first. Then come rounds of urgent messages, bulk data and submissions.
 pub struct InputQueue<T> {
     results: VecDeque<T>,
@@ -40,9 +47,9 @@ impl<T> InputQueue<T> {
 
     /// Queues a message that arrived on the stream of `priority`.
     pub fn push_message(&mut self, peer: PeerId, priority: Priority, input: T) {
-        match priority <= Priority::Vote {
-            true => self.urgent_messages.push_back(input),
-            false => self.bulk_messages.push_back((peer, input)),
+        match priority.is_bulk() {
+            false => self.urgent_messages.push_back(input),
+            true => self.bulk_messages.push_back((peer, input)),
         }
     }
 

@@ -10,6 +10,8 @@ use surge_testbed::{
     record::FaultRecord,
 };
 
+use crate::allocator;
+
 #[derive(clap::Args)]
 pub struct NodeCommand {
     /// The node's TOML configuration.
@@ -29,25 +31,13 @@ impl NodeCommand {
         if let Some(pid) = self.parent_pid {
             exit_with_parent(pid)?;
         }
-        configure_allocator();
+        allocator::configure_allocator(0);
+        let hooks = DriverHooks {
+            observe_budget_rate: allocator::configure_allocator,
+            ..hooks
+        };
         Ok(run_node(&self.config, hooks)?)
     }
-}
-
-/// Returns freed memory at once, and turns off transparent huge pages, which add about 80 MiB to a
-/// node. The simulator keeps them, because it is a sixth slower without.
-fn configure_allocator() {
-    use mimalloc::{option_set, sys};
-
-    option_set(sys::mi_option_purge_delay, 0);
-    option_set(sys::mi_option_arena_purge_mult, 1);
-    // Most blocks are freed by another thread than their allocator, so no thread keeps a full page.
-    option_set(sys::mi_option_page_full_retain, 0);
-    option_set(sys::mi_option_page_reclaim_on_free, -1);
-    option_set(sys::mi_option_allow_thp, 0);
-    // This fails only on a kernel that has no such pages.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
 #[derive(clap::Args)]
@@ -68,6 +58,7 @@ impl FaultyNodeCommand {
             wrap_node: Arc::new(move |node, config, keys| {
                 faulty::wrap_node(node, config.clone(), keys.clone(), faults.clone())
             }),
+            ..DriverHooks::default()
         })
     }
 }

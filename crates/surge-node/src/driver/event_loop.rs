@@ -20,11 +20,15 @@ use surge_protocol::{
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::{
-    Shared, disk::WriteRequest, pending_writes::PendingWrites, signature_log::SignedMessage,
+    Shared,
+    decoder::{DecodedMessage, EncodedMessage},
+    disk::WriteRequest,
+    pending_writes::PendingWrites,
+    signature_log::SignedMessage,
 };
 use crate::{
     clock::{self, MonotonicClock},
-    network::{Command, Network, NetworkEvent},
+    network::{Command, IngressPermit, Network, NetworkEvent},
 };
 
 /// Period at which the protocol's metrics are copied for the API.
@@ -37,6 +41,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// What other threads send to the event loop. Each source bounds its own share of the channel.
 pub enum Input {
     Network(Vec<NetworkEvent>),
+    /// Bulk messages. They may follow the end of their connection.
+    Decoded(Vec<DecodedMessage<IngressPermit>>),
     /// A permit counts its submission as outstanding until it is answered.
     Submissions(Vec<(Submission, OwnedSemaphorePermit)>),
     /// Results of jobs and writes, and changes of the host.
@@ -52,6 +58,7 @@ pub enum Input {
 enum QueuedInput {
     Event(Event),
     Network(NetworkEvent),
+    Decoded(DecodedMessage<IngressPermit>),
     Submissions(Vec<(Submission, OwnedSemaphorePermit)>),
 }
 
@@ -81,8 +88,8 @@ pub struct EventLoop<'a> {
     replies: HashMap<SubmissionId, Reply>,
     last_submission: SubmissionId,
     pending_writes: PendingWrites,
-    /// Peers of which a message was dropped, so that no later one may be delivered.
-    closing_peers: HashSet<PeerId>,
+    /// The connected peers. One whose message was dropped is removed, so that no later one is delivered.
+    open_peers: HashSet<PeerId>,
     needs_restart: bool,
     incompatible_peer_seen_at: Option<Instant>,
     reports_incompatible_peer: bool,
@@ -115,7 +122,7 @@ impl<'a> EventLoop<'a> {
             replies: HashMap::new(),
             last_submission: SubmissionId(0),
             pending_writes: PendingWrites::default(),
-            closing_peers: HashSet::new(),
+            open_peers: HashSet::new(),
             needs_restart: false,
             incompatible_peer_seen_at: None,
             reports_incompatible_peer: false,
@@ -169,6 +176,11 @@ impl<'a> EventLoop<'a> {
                     Input::Network(events) => events
                         .into_iter()
                         .for_each(|event| self.queue_network_event(event)),
+                    Input::Decoded(messages) => messages.into_iter().for_each(|message| {
+                        let EncodedMessage { peer, priority, .. } = message.source;
+                        self.queue
+                            .push_message(peer, priority, QueuedInput::Decoded(message))
+                    }),
                     Input::Submissions(batch) => {
                         self.queue.push_submission(QueuedInput::Submissions(batch))
                     }
@@ -204,6 +216,7 @@ impl<'a> EventLoop<'a> {
             match input {
                 QueuedInput::Event(event) => self.handle_event(event),
                 QueuedInput::Network(event) => self.handle_network_event(event),
+                QueuedInput::Decoded(message) => self.receive_message(message),
                 QueuedInput::Submissions(batch) => self.handle_submissions(batch),
             }
         }
@@ -262,11 +275,12 @@ impl<'a> EventLoop<'a> {
         match event {
             NetworkEvent::Connected(peer, info) => {
                 self.shared.metrics.add_peer(peer, info.clone());
+                self.open_peers.insert(peer);
                 self.handle_event(Event::PeerConnected { peer, info });
             }
             NetworkEvent::Disconnected(peer) => {
                 self.shared.metrics.remove_peer(peer);
-                self.closing_peers.remove(&peer);
+                self.open_peers.remove(&peer);
                 self.handle_event(Event::PeerDisconnected { peer });
             }
             NetworkEvent::Incompatible(address) => {
@@ -280,22 +294,27 @@ impl<'a> EventLoop<'a> {
             }
             NetworkEvent::Message {
                 peer,
-                message,
+                message: bytes,
+                priority,
                 permit,
-                ..
-            } => {
-                if !self.closing_peers.contains(&peer) {
-                    self.receive_message(peer, &message);
+            } => self.receive_message(
+                EncodedMessage {
+                    peer,
+                    priority,
+                    bytes,
+                    _permit: permit,
                 }
-                drop(permit);
-            }
+                .decode(),
+            ),
         }
     }
 
-    fn receive_message(&mut self, peer: PeerId, bytes: &[u8]) {
-        match codec::decode::<Message>(bytes) {
+    fn receive_message(&mut self, decoded: DecodedMessage<IngressPermit>) {
+        let peer = decoded.source.peer;
+        match decoded.result {
+            _ if !self.open_peers.contains(&peer) => {}
             Ok(message) => {
-                self.count_message("received", &message, bytes.len());
+                self.count_message("received", &message, decoded.source.bytes.len());
                 // After a pause, the query can precede the tick, and its answer must reflect the step.
                 if matches!(message, Message::Clock(ClockMessage::Query)) {
                     self.handle_event(Event::WallClock(clock::get_time()));
@@ -326,7 +345,7 @@ impl<'a> EventLoop<'a> {
 
     fn close_connection(&mut self, peer: PeerId, reason: String) {
         tracing::warn!(peer = peer.0, reason, "closing a connection");
-        self.closing_peers.insert(peer);
+        self.open_peers.remove(&peer);
         self.commands.push(Command::Disconnect { peer, reason });
     }
 
@@ -422,6 +441,7 @@ impl<'a> EventLoop<'a> {
                 .confirmed_slot
                 .store(view.confirmed.slot, Ordering::Relaxed);
             let (tip, confirmed_height) = (view.tip(), view.confirmed.height);
+            (self.shared.observe_budget_rate)(tip.praos.context().parameters.budget_rate_bytes_s);
             tracing::info!(tip.height, tip.slot, %tip.hash, confirmed_height, "the chain changed");
         }
     }

@@ -2,13 +2,15 @@
 //!
 //! | Thread | Work |
 //! |---|---|
-//! | the caller's | [`event_loop`]: the state machine, and encoding and decoding of messages |
+//! | the caller's | [`event_loop`]: the state machine, encoding of messages, and decoding of urgent ones |
+//! | `decoder` | [`decoder`]: decoding of bulk messages |
 //! | `network` | QUIC |
 //! | `*-worker` | [`workers`]: jobs |
 //! | `disk` | [`disk`]: writes |
 //! | `signature-log` | [`signature_log`]: writes of signed messages |
 //! | `api` | HTTP, and [`tasks`] |
 
+mod decoder;
 mod disk;
 mod event_loop;
 mod pending_writes;
@@ -44,6 +46,7 @@ use tokio::{
 };
 
 use self::{
+    decoder::EncodedMessage,
     disk::DiskWriter,
     event_loop::{EventLoop, Input},
     reload::RunningSettings,
@@ -54,7 +57,7 @@ use crate::{
     clock::MonotonicClock,
     files,
     metrics::Metrics,
-    network::{Network, PeerSocket, Transport},
+    network::{IngressPermit, Network, NetworkEvent, PeerSocket, Transport},
 };
 
 /// Time for which a stopping node waits for the queries in progress.
@@ -64,12 +67,15 @@ const API_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 pub type NodeWrapper =
     dyn Fn(Node, &Arc<ChainConfig>, &NodeKeys) -> Box<dyn StateMachine> + Send + Sync;
 
-/// Lets a test network wrap the node in a faulty behaviour. The default runs it unchanged.
+/// Lets a program tune its process, and a test network wrap the node in a faulty behaviour.
+/// The default runs it unchanged.
 #[derive(Clone)]
 pub struct DriverHooks {
     pub wrap_node: Arc<NodeWrapper>,
     /// Runs once for each `fsync` for which the state machine waits.
     pub before_sync: Arc<dyn Fn(&ChainConfig) + Send + Sync>,
+    /// Runs at each change of the chain with `budget_rate_bytes_s` of its tip.
+    pub observe_budget_rate: fn(u64),
 }
 
 impl Default for DriverHooks {
@@ -77,6 +83,7 @@ impl Default for DriverHooks {
         Self {
             wrap_node: Arc::new(|node, _, _| Box::new(node)),
             before_sync: Arc::new(|_| {}),
+            observe_budget_rate: drop,
         }
     }
 }
@@ -141,6 +148,7 @@ struct Shared {
     database: Arc<Database>,
     signing_record_file: SigningRecordFile,
     before_sync: Box<dyn Fn() + Send + Sync>,
+    observe_budget_rate: fn(u64),
     metrics: Arc<Metrics>,
     vote_cache: VoteCache,
     confirmed_slot: AtomicU64,
@@ -155,6 +163,39 @@ impl Shared {
 
     fn send_event(&self, event: Event) {
         self.send_input(Input::Events(vec![event]));
+    }
+
+    /// Sends the bulk messages among `events` through `decoder`, and the rest to the event loop.
+    fn route_network_events(
+        &self,
+        events: Vec<NetworkEvent>,
+        decoder: &mpsc::Sender<Vec<EncodedMessage<IngressPermit>>>,
+    ) {
+        let (mut bulk_messages, mut others) = (Vec::new(), Vec::new());
+        for event in events {
+            match event {
+                NetworkEvent::Message {
+                    peer,
+                    message: bytes,
+                    priority,
+                    permit,
+                } if priority.is_bulk() => bulk_messages.push(EncodedMessage {
+                    peer,
+                    priority,
+                    bytes,
+                    _permit: permit,
+                }),
+                event => others.push(event),
+            }
+        }
+        // In this order, so that a connection precedes its messages.
+        if !others.is_empty() {
+            self.send_input(Input::Network(others));
+        }
+        if !bulk_messages.is_empty() {
+            // The decoder ends early only when the node stops.
+            let _ = decoder.send(bulk_messages);
+        }
     }
 
     fn run_disk_writer(
@@ -248,6 +289,7 @@ impl Instance {
                 let (before_sync, chain) = (hooks.before_sync.clone(), chain.clone());
                 Box::new(move || before_sync(&chain))
             },
+            observe_budget_rate: hooks.observe_budget_rate,
             metrics: Arc::default(),
             vote_cache: VoteCache::default(),
             confirmed_slot: AtomicU64::default(),
@@ -333,7 +375,12 @@ impl Instance {
                 let (signatures, messages) = mpsc::channel();
                 name_thread("signature-log")
                     .spawn_scoped(scope, move || self.signature_log.run(shared, &messages))?;
-                let deliver_events = |events| shared.send_input(Input::Network(events));
+                let (decoder, messages) = mpsc::channel();
+                name_thread("decoder").spawn_scoped(scope, move || {
+                    let deliver_batch = |batch| shared.send_input(Input::Decoded(batch));
+                    decoder::decode_messages(&messages, &shared.is_stopping, deliver_batch)
+                })?;
+                let deliver_events = move |events| shared.route_network_events(events, &decoder);
                 let network = Network::spawn(
                     scope,
                     self.socket,
