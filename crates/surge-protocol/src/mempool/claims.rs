@@ -37,6 +37,9 @@ fn compute_claim_key(transaction: &VerifiedTransaction) -> ClaimKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Claimant {
     Local(TransactionId),
+    /// A claim of this node that was repeated in a new tree. It may meet the original one, so its
+    /// denial shows no duplicate.
+    Repeated,
     Peer(PeerId),
 }
 
@@ -218,7 +221,12 @@ impl ClaimTree {
                 match local.get_stage(&id) {
                     // The repeated claim may meet the original one, and a denial would withdraw the transaction.
                     Some(Stage::Staged) => self.stale_claims.push((key, id)),
-                    Some(Stage::Bundled(_)) => drop(self.register_claim(key, Claimant::Local(id))),
+                    Some(Stage::Bundled(_) | Stage::Forwarded(_)) => {
+                        for claims in &mut self.generations {
+                            claims.remove(&key);
+                        }
+                        self.register_claim(key, Claimant::Repeated);
+                    }
                     _ => {}
                 }
             }
@@ -250,7 +258,11 @@ impl ClaimTree {
             self.unsent_keys.push(key);
         }
         // A node has one active spender of an input, so its own earlier claim is obsolete.
-        first == claimant || matches!((first, claimant), (Claimant::Local(_), Claimant::Local(_)))
+        first == claimant
+            || matches!(
+                (first, claimant),
+                (Claimant::Local(_) | Claimant::Repeated, Claimant::Local(_))
+            )
     }
 
     fn select_parent(&mut self, effects: &mut Effects) {

@@ -101,6 +101,43 @@ fn copies_sent_to_every_node_are_bundled_once() {
 }
 
 #[test]
+fn the_denial_of_a_repeated_claim_delays_no_later_transaction() {
+    let network = create_network();
+    let mut nodes = create_nodes(&network);
+    let add_block = |nodes: &mut [TestNode]| nodes.iter_mut().for_each(|node| node.add_body(&[]));
+    (0..11).for_each(|_| add_block(&mut nodes));
+    for (index, node) in nodes[..RELAY].iter_mut().enumerate() {
+        (node.submit_transaction(&network.create_payment(index))).unwrap();
+    }
+    run_nodes(&mut nodes, 1);
+    // The root changes, and every parent denies the repeated claims.
+    add_block(&mut nodes);
+    let mut denial_count = 0;
+    for index in (0..nodes.len()).cycle().take(20) {
+        nodes[index].advance_step();
+        for (peer, message) in std::mem::take(&mut nodes[index].sent) {
+            if let MempoolMessage::Claim(keys) = message {
+                denial_count += 1;
+                deliver_message(
+                    &mut nodes[index],
+                    peer.0 as usize,
+                    MempoolMessage::Deny(keys),
+                );
+            } else {
+                deliver_message(&mut nodes[peer.0 as usize], index, message);
+            }
+        }
+    }
+    assert_eq!(denial_count, 2);
+    for (index, node) in nodes[..RELAY].iter_mut().enumerate() {
+        node.receive_transactions(&create_payments(&network, 1_000..1_500));
+        (node.submit_transaction(&network.create_payment(10 + index))).unwrap();
+        node.advance_step();
+        assert_eq!(node.sealed.len(), 2, "node {index} waits for a denial");
+    }
+}
+
+#[test]
 fn a_denial_without_a_bundle_only_delays() {
     let network = create_network();
     let mut nodes = create_busy_nodes(&network);
