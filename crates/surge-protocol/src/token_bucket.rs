@@ -33,6 +33,12 @@ impl TokenBucket {
         self.scaled_level > 0
     }
 
+    /// Returns the number of tokens by which the bucket is overdrawn.
+    pub fn get_debt(&mut self, now: Timestamp) -> u64 {
+        self.refill(now);
+        (-self.scaled_level / SCALE).max(0) as u64
+    }
+
     /// Removes `count` tokens, even if that overdraws the bucket.
     pub fn take(&mut self, now: Timestamp, count: u64) {
         self.refill(now);

@@ -10,8 +10,8 @@ use surge_protocol::ChainPoint;
 use surge_protocol::chain::ChainMessage;
 use surge_protocol::clock::ClockMessage;
 use surge_protocol::diffusion::{
-    BodyOutline, BundleOffer, ChunkMessage, DiffusionMessage, PartKey, SegmentKey,
-    SnapshotDescriptor, SnapshotMessage,
+    BodyOutline, BundleOffer, ChunkMessage, DiffusionMessage, OriginHint, PartKey, SegmentKey,
+    ShortId, SnapshotDescriptor, SnapshotMessage, SubscriptionChange,
 };
 use surge_protocol::endorsement::EndorsementMessage;
 use surge_protocol::finality::FinalityMessage;
@@ -292,6 +292,11 @@ fn diffusion_messages_and_their_objects_match_the_schema() {
             },
             DiffusionMessage::Snapshot(create_snapshot_messages().remove(0)),
             DiffusionMessage::SubscribeToStripes(5),
+            DiffusionMessage::SubscribeToOrigins(SubscriptionChange {
+                removed_origins: vec![OriginHint(0)],
+                added_origins: vec![OriginHint(u16::MAX)],
+                skipped_ids: vec![ShortId(1)],
+            }),
         ],
         Message::from,
     );

@@ -6,7 +6,7 @@ use surge_consensus::{Bundle, BundleHash};
 use surge_crypto::Hash32;
 use surge_ledger::WriteSetForm;
 
-use super::{BodyOutline, BundleOffer, SegmentKey, ShortId, SnapshotMessage};
+use super::{BodyOutline, BundleOffer, OriginHint, SegmentKey, ShortId, SnapshotMessage};
 use crate::{ObjectKey, Priority, WireVersion};
 
 /// A message about bundles, bodies or manifests.
@@ -41,7 +41,7 @@ pub enum DiffusionMessage {
         #[n(1)]
         hashes: Vec<BundleHash>,
     },
-    /// Answers a request, or is pushed by the bundle's origin.
+    /// Answers a request, or is pushed by the bundle's origin or under a subscription.
     #[n(3)]
     Bundle(#[cbor(n(0), with = "surge_consensus::compressed_bundle")] Bundle),
     /// The sender lacks the requested bundles or segments, or is too busy to send them.
@@ -75,6 +75,21 @@ pub enum DiffusionMessage {
     /// previous mask.
     #[n(9)]
     SubscribeToStripes(#[n(0)] u16),
+    #[n(10)]
+    SubscribeToOrigins(#[n(0)] SubscriptionChange),
+}
+
+/// Changes the origins whose new bundles the receiver pushes instead of offering them.
+#[derive(Clone, Debug, Default, Encode, Decode, CborLen)]
+pub struct SubscriptionChange {
+    /// Applied before `added_origins`.
+    #[n(0)]
+    pub removed_origins: Vec<OriginHint>,
+    #[n(1)]
+    pub added_origins: Vec<OriginHint>,
+    /// Bundles that must not be pushed, because the sender requests them elsewhere.
+    #[n(2)]
+    pub skipped_ids: Vec<ShortId>,
 }
 
 impl crate::VersionedMessage for DiffusionMessage {
@@ -85,7 +100,7 @@ impl crate::VersionedMessage for DiffusionMessage {
             {
                 WireVersion::V6
             }
-            Self::Snapshot(_) => WireVersion::V6,
+            Self::Snapshot(_) | Self::SubscribeToOrigins(_) => WireVersion::V6,
             _ => WireVersion::V5,
         }
     }
@@ -162,7 +177,9 @@ impl DiffusionMessage {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Bundle(_) => "bundle",
-            Self::Subscribe { .. } | Self::Inventory { .. } => "bundle_inventory",
+            Self::Subscribe { .. } | Self::Inventory { .. } | Self::SubscribeToOrigins(_) => {
+                "bundle_inventory"
+            }
             Self::GetBundles { .. } | Self::BundlesUnavailable(_) => "bundle_request",
             Self::Chunks(ObjectKey::Body(_), ChunkMessage::Data { .. }) => "body",
             Self::Chunks(_, ChunkMessage::Data { .. }) => "manifest",

@@ -25,6 +25,8 @@ impl Diffusion {
             backfill_bytes_total: self.scheduler.history_bytes,
             /// Chunks of bodies that were restored from an outline and cached bundles
             restored_chunks_total: self.downloader.chunks.restored_chunk_count,
+            /// Times that the node has ended all subscriptions, because it was overloaded or behind
+            subscription_suspensions_total: self.gossip.subscriptions.suspension_count,
             /// Bundles in memory
             cached_bundles: self.downloader.cache.count_bundles() as u64,
             /// Charge for bundles that no EB references
@@ -33,6 +35,12 @@ impl Diffusion {
             paced_origins: self.downloader.cache.origins.count_paced_origins() as u64,
             /// Offered bundles that have not arrived
             offered_bundles: self.gossip.offers.count_offers() as u64,
+            /// Origins whose bundles a peer pushes to this node
+            subscribed_origins: self.gossip.subscriptions.count_sources() as u64,
+            /// Bundles pushed to subscribers
+            pushed_bundles_total: self.gossip.subscribers.pushed_bundle_count,
+            /// Offered bundles of subscribed origins that had to be requested
+            late_pushes_total: self.gossip.subscriptions.late_push_count,
             /// Requests that a peer did not answer in time
             request_timeouts_total: self.scheduler.mesh.timeout_count,
             /// Requests refused because the uplink was busy

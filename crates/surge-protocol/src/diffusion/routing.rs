@@ -46,6 +46,9 @@ impl Diffusion {
                 gossip.handle_subscription(effects, mesh, &downloader.cache, peer, salt)
             }
             DiffusionMessage::SubscribeToStripes(mask) => mesh[peer].served_stripes = mask,
+            DiffusionMessage::SubscribeToOrigins(change) => {
+                gossip.subscribers.apply_change(peer, change)
+            }
             DiffusionMessage::Inventory {
                 queue_delay_ms,
                 offers,

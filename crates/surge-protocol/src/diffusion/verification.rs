@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{Bundle, BundleError, BundleHash, Timestamp, VerifiedBundle};
 
-use super::{BundleOffer, Diffusion, DiffusionEvent, ShortId, gossip::queue_offers};
+use super::{BundleOffer, Diffusion, DiffusionEvent, OriginHint, ShortId};
 use crate::requests::{PeerIndex, PeerSet, RequestKey};
 use crate::{Effects, Job, JobId, PeerId, Priority};
 
@@ -19,6 +19,8 @@ pub(super) struct Verification {
     size: u32,
     sender: PeerId,
     pub holders: PeerSet,
+    /// The peer that becomes the source of its origin, if the bundle is valid.
+    source: Option<PeerId>,
 }
 
 /// Returns whether bundles of `priority` would be verified soon. The chain bounds its own demand, so
@@ -30,9 +32,8 @@ pub(super) fn may_fetch(effects: &Effects, priority: Priority) -> bool {
 impl Diffusion {
     /// Stores and pushes a bundle that this node has sealed.
     pub fn publish_bundle(&mut self, effects: &mut Effects, verified: Arc<VerifiedBundle>) {
-        self.gossip
-            .publisher
-            .push_bundle(effects, &mut self.scheduler.mesh, &verified.bundle);
+        let (mesh, cache) = (&mut self.scheduler.mesh, &self.downloader.cache);
+        (self.gossip).publish_bundle(effects, mesh, cache, &verified.bundle);
         self.downloader.store_bundle(&verified.bundle);
         self.accept_bundle(effects, verified);
     }
@@ -77,6 +78,13 @@ impl Diffusion {
             return self.scheduler.mesh.record_waste(now, peer, waste_bytes);
         }
         let (config, sender) = (self.config.clone(), self.scheduler.mesh[peer].id);
+        let (mesh, subscriptions) = (&self.scheduler.mesh, &mut self.gossip.subscriptions);
+        let (early_holders, faster_peer) = subscriptions.record_arrival(effects, mesh, id);
+        let origin = OriginHint::new(bundle.origin(), self.downloader.cache.origins.salt());
+        // The push of a former source must not undo its replacement.
+        let is_sender_source = request.is_some() || subscriptions.get_source(origin).is_none();
+        let source = faster_peer.or(is_sender_source.then_some(peer));
+        let (holders, source) = (holders | early_holders, source.map(|peer| mesh[peer].id));
         let size = bundle.size();
         let job = effects.spawn(Job::verify_bundle(config, bundle, priority.into()));
         self.verifications.insert(
@@ -86,6 +94,7 @@ impl Diffusion {
                 size,
                 sender,
                 holders,
+                source,
             },
         );
     }
@@ -114,7 +123,10 @@ impl Diffusion {
         result: Result<Arc<VerifiedBundle>, BundleError>,
     ) {
         let Some(Verification {
-            sender, holders, ..
+            sender,
+            holders,
+            source,
+            ..
         }) = self.verifications.remove(&hash)
         else {
             return;
@@ -137,9 +149,9 @@ impl Diffusion {
             let age = now.duration_since(self.config.get_slot_start(bundle.slot()));
             self.counters.fresh_bundle_count += 1;
             self.counters.fresh_bundle_age_ms += age.as_millis() as u64;
-            if !self.gossip.is_gateway {
-                queue_offers(&mut self.scheduler.mesh, bundle, holders);
-            }
+            let (mesh, cache) = (&mut self.scheduler.mesh, &self.downloader.cache);
+            let source = source.and_then(|id| mesh.find_peer(id));
+            (self.gossip).relay_bundle(effects, mesh, cache, bundle, holders, source);
         }
         self.accept_bundle(effects, verified);
     }

@@ -43,8 +43,9 @@ impl From<SegmentKey> for ShortId {
 
 /// A 16-bit hash of a bundle's origin. Each receiver chooses its own salt, so that a pool cannot
 /// pick a node key that shares the bandwidth account of another pool across the network.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct OriginHint(pub u16);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct OriginHint(#[n(0)] pub u16);
 
 impl OriginHint {
     pub fn new(origin: &ed25519::PublicKey, salt: u64) -> Self {
@@ -66,6 +67,11 @@ impl BundleOffer {
         let origin = u64::from(OriginHint::new(bundle.origin(), salt).0);
         let size = (u64::from(bundle.size()) / SIZE_UNIT_BYTES).min(127);
         Self(id << 24 | origin << 8 | size << 1 | u64::from(bundle.is_urgent()))
+    }
+
+    /// Describes a normal bundle of `origin` that does not exist yet.
+    pub fn from_origin(origin: OriginHint) -> Self {
+        Self(u64::from(origin.0) << 8)
     }
 
     /// Returns the range of all offers with the short id `id`.

@@ -1,14 +1,20 @@
-//! Spreads the bundles that no EB references yet: offers by short id, and requests in return.
+//! Spreads the bundles that no EB references yet: pushes to subscribers, offers by short id to the other
+//! peers, and requests in return.
 
 mod offers;
 mod publishing;
+mod subscribers;
+mod subscriptions;
 
 use std::{mem, time::Duration};
 
 use surge_consensus::{Bundle, Timestamp};
 
-use self::{offers::OfferTable, publishing::Publisher};
-use super::{BundleOffer, DiffusionMessage, MAINTENANCE_INTERVAL, cache::BundleCache};
+use self::{
+    offers::OfferTable, publishing::Publisher, subscribers::Subscribers,
+    subscriptions::Subscriptions,
+};
+use super::{BundleOffer, DiffusionMessage, MAINTENANCE_INTERVAL, OriginHint, cache::BundleCache};
 use crate::requests::{
     Mesh, Peer, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler, create_allowance,
 };
@@ -24,6 +30,8 @@ const URGENT_LINK_SHARE: (u64, u64) = (16, 1);
 pub(super) struct BundleGossip {
     pub offers: OfferTable,
     pub publisher: Publisher,
+    pub subscriptions: Subscriptions,
+    pub subscribers: Subscribers,
     /// Limits the urgent bundles that are requested ahead of the data of EBs.
     urgent_allowance: TokenBucket,
     /// A gateway reserves its uplink for its own bundles, and offers no others.
@@ -37,14 +45,87 @@ impl BundleGossip {
         Self {
             offers: OfferTable::new(),
             publisher: Publisher::new(link_bytes_per_s),
+            subscriptions: Subscriptions::new(),
+            subscribers: Subscribers::new(link_bytes_per_s),
             urgent_allowance: create_allowance(link_bytes_per_s, URGENT_LINK_SHARE),
             is_gateway: false,
             is_catching_up: false,
         }
     }
 
+    pub fn remove_peer(&mut self, peer: PeerIndex) {
+        self.offers.remove_peer(peer);
+        self.publisher.remove_peer(peer);
+        self.subscriptions.remove_peer(peer);
+        self.subscribers.remove_peer(peer);
+    }
+
+    /// Sends a bundle that this node has sealed.
+    pub fn publish_bundle(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        cache: &BundleCache,
+        bundle: &Bundle,
+    ) {
+        self.publisher.origin = Some(*bundle.origin());
+        if !(self.subscribers).admit_bundle(effects.now, &cache.origins, bundle)
+            || self.subscriptions.is_suspended(effects.now)
+        {
+            self.publisher.push_bundle(effects, mesh, bundle);
+            return;
+        }
+        let (holders, priority) = (PeerSet::default(), Priority::Uncertified);
+        let mut targets = (self.subscribers).push_bundle(effects, mesh, bundle, holders, priority);
+        if targets.is_empty() {
+            targets = self.publisher.push_bundle(effects, mesh, bundle);
+        }
+        // The other peers can then subscribe too.
+        queue_offers(mesh, bundle, targets);
+    }
+
+    /// Passes on a verified new bundle to the peers outside `holders`. `source` has shown that it
+    /// should push the next bundles of that origin.
+    pub fn relay_bundle(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        cache: &BundleCache,
+        bundle: &Bundle,
+        mut holders: PeerSet,
+        source: Option<PeerIndex>,
+    ) {
+        let has_tree = (self.subscribers).admit_bundle(effects.now, &cache.origins, bundle);
+        if !has_tree || source.is_some() {
+            let origin = OriginHint::new(bundle.origin(), cache.origins.salt());
+            (self.subscriptions).set_source(effects, mesh, origin, source.filter(|_| has_tree));
+        }
+        if self.is_gateway {
+            return;
+        }
+        if has_tree {
+            holders |= (self.subscribers).push_bundle(
+                effects,
+                mesh,
+                bundle,
+                holders,
+                Priority::Unreferenced,
+            );
+        }
+        queue_offers(mesh, bundle, holders);
+    }
+
+    /// Lets the node request the bundles that their sources have not pushed in time.
+    pub fn release_late_offers(&mut self, effects: &mut Effects, cache: &BundleCache) {
+        for (peer, offer) in self.subscriptions.take_late_offers(effects.now) {
+            if !cache.is_known(offer.id()) {
+                self.offers.insert_offer(effects, peer, offer);
+            }
+        }
+    }
+
     pub fn handle_subscription(
-        &self,
+        &mut self,
         effects: &mut Effects,
         mesh: &mut Mesh,
         cache: &BundleCache,
@@ -80,7 +161,9 @@ impl BundleGossip {
             if cache.is_known(offer.id()) {
                 self.publisher.record_offer(peer, offer.id());
                 known_ids.push(offer.id());
-            } else {
+            } else if !self.offers.get_holders(offer.id()).is_empty()
+                || !self.subscriptions.defer_offer(effects.now, peer, offer)
+            {
                 self.offers.insert_offer(effects, peer, offer);
             }
         }
@@ -135,13 +218,15 @@ impl BundleGossip {
     }
 
     /// Sends the coalesced requests, and the offers that are due.
-    pub fn send_inventories(&self, effects: &mut Effects, mesh: &mut Mesh) {
+    pub fn send_inventories(&mut self, effects: &mut Effects, mesh: &mut Mesh) {
         for index in mesh.members().iter() {
             let peer = &mesh[index];
-            let are_offers_due = !peer.unsent_offers.is_empty()
+            let are_offers_due = (!peer.unsent_offers.is_empty()
+                || self.subscriptions.has_change(index))
                 && peer.inventory_sent_at + MAINTENANCE_INTERVAL <= effects.now + TICK_INTERVAL / 2;
             if are_offers_due
                 || !peer.unsent_requests.is_empty()
+                || self.subscriptions.has_urgent_change(index)
                 || peer.is_catch_up_announced != self.is_catching_up
             {
                 self.send_inventory(effects, mesh, index);
@@ -149,7 +234,7 @@ impl BundleGossip {
         }
     }
 
-    fn send_inventory(&self, effects: &mut Effects, mesh: &mut Mesh, index: PeerIndex) {
+    fn send_inventory(&mut self, effects: &mut Effects, mesh: &mut Mesh, index: PeerIndex) {
         let queue_delay =
             mesh.get_uplink_queue_delay() + GATEWAY_QUEUE_DELAY * self.is_gateway.into();
         let peer = &mut mesh[index];
@@ -166,6 +251,9 @@ impl BundleGossip {
             is_catching_up: (self.is_catching_up != was_catching_up).then_some(self.is_catching_up),
         };
         mesh.send_control(effects, index, message);
+        if let Some(change) = self.subscriptions.take_change(index) {
+            mesh.send_control(effects, index, DiffusionMessage::SubscribeToOrigins(change));
+        }
     }
 }
 
@@ -210,7 +298,7 @@ fn request_bundle(
 }
 
 /// Offers `bundle` to every peer but its `holders`, with the next inventory.
-pub(super) fn queue_offers(mesh: &mut Mesh, bundle: &Bundle, holders: PeerSet) {
+fn queue_offers(mesh: &mut Mesh, bundle: &Bundle, holders: PeerSet) {
     for index in (mesh.members() & !holders).iter() {
         queue_offer(&mut mesh[index], bundle);
     }

@@ -87,9 +87,13 @@ impl Publisher {
         }
     }
 
-    /// Pushes a bundle that this node has sealed.
-    pub fn push_bundle(&mut self, effects: &mut Effects, mesh: &mut Mesh, bundle: &Bundle) {
-        self.origin = Some(*bundle.origin());
+    /// Pushes a bundle that this node has sealed to random peers, and returns those.
+    pub fn push_bundle(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        bundle: &Bundle,
+    ) -> PeerSet {
         let allowance = &mut self.push_allowance;
         let mut copy_count = 0;
         let max_count = if mesh.loan.is_active(effects.now) {
@@ -116,11 +120,13 @@ impl Publisher {
         };
         (0..copy_count).for_each(|_| pushed.push_copy(effects, mesh));
         // A node without peers offers the bundle when one subscribes.
-        if pushed.targets.is_empty() {
+        let targets = pushed.targets;
+        if targets.is_empty() {
             queue_offers(mesh, bundle, PeerSet::default());
         } else {
             self.pushed.insert(bundle.hash().into(), pushed);
         }
+        targets
     }
 
     /// Pushes again, or offers, the bundles that have not spread in time.

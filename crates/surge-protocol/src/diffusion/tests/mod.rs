@@ -6,6 +6,7 @@ mod known_issues;
 mod network;
 mod outlines;
 mod sharing;
+mod subscriptions;
 mod timeouts;
 mod urgent;
 mod waste;
