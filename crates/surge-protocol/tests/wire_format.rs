@@ -202,6 +202,8 @@ fn peer_and_mempool_messages_match_the_schema() {
                 let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
                 BacklogList::sign(&network.config, &network.wallet_key, 1, vec![u32::MAX])
             }]),
+            MempoolMessage::Turn { delay_ms: 1_700 },
+            MempoolMessage::Delegate(Vec::new()),
         ],
         Message::from,
     );

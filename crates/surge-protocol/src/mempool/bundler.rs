@@ -13,7 +13,10 @@ use super::{
     capacity::MovingRatio,
     local::{LocalTransactions, Stage},
 };
-use crate::Effects;
+use crate::{Effects, TICK_INTERVAL};
+
+/// A transaction waits at most this long for a turn, unless the node has just sealed out of turn.
+pub(super) const MAX_TURN_WAIT: Duration = Duration::from_millis(700);
 
 /// Transactions of different classes are sealed separately, because EBs select them at different times.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,13 +39,20 @@ pub(super) struct StagedTransaction {
 #[derive(Debug, Default)]
 struct Staging {
     transactions: VecDeque<StagedTransaction>,
+    /// The time of the last bundle that was not sealed at a turn.
     last_seal_time: Timestamp,
 }
 
 impl Staging {
-    /// Takes the transactions of a bundle that is full or due.
-    fn take_sealable(&mut self, now: Timestamp) -> Option<Vec<Arc<VerifiedTransaction>>> {
+    /// Takes the transactions of a bundle that is full or due. `turn_wait` is the time until the next turn.
+    fn take_sealable(
+        &mut self,
+        now: Timestamp,
+        turn_wait: Option<Duration>,
+    ) -> Option<Vec<Arc<VerifiedTransaction>>> {
         let (mut bundle_bytes, mut count, mut is_due) = (BUNDLE_OVERHEAD_BYTES, 0, false);
+        let is_turn = turn_wait == Some(Duration::ZERO);
+        let is_turn_near = turn_wait.is_some_and(|wait| wait <= MAX_TURN_WAIT);
         for next in self
             .transactions
             .iter()
@@ -53,11 +63,13 @@ impl Staging {
                 is_due = true;
                 break;
             }
-            is_due |= self.last_seal_time + next.seal_interval <= now;
+            is_due |= is_turn || !is_turn_near && self.last_seal_time + next.seal_interval <= now;
             count += 1;
         }
         is_due.then(|| {
-            self.last_seal_time = now;
+            if !is_turn {
+                self.last_seal_time = now;
+            }
             let staged = self.transactions.drain(..count);
             staged.map(|staged| staged.transaction).collect()
         })
@@ -71,6 +83,9 @@ pub(super) struct Bundler {
     pub has_stake: bool,
     pub is_near_origin_limit: bool,
     pub queue_report: Option<QueueReport>,
+    /// When the node has promised its peers to seal its next ordinary bundle.
+    pub turn_time: Option<Timestamp>,
+    pub last_turn_time: Timestamp,
     /// By [`BundleClass`].
     staging: [Staging; 3],
     sealed: VecDeque<Arc<VerifiedBundle>>,
@@ -86,6 +101,8 @@ impl Bundler {
             has_stake: false,
             is_near_origin_limit: false,
             queue_report: None,
+            turn_time: None,
+            last_turn_time: Timestamp::default(),
             staging: Default::default(),
             sealed: VecDeque::new(),
             compression: MovingRatio::default(),
@@ -106,6 +123,16 @@ impl Bundler {
         self.staging[class as usize].transactions.push_back(staged);
     }
 
+    /// Lists the ordinary transactions that wait only for the next partial bundle.
+    pub fn list_waiting(&self, now: Timestamp) -> Vec<Arc<VerifiedTransaction>> {
+        (self.staging[BundleClass::Ordinary as usize]
+            .transactions
+            .iter())
+        .take_while(|staged| staged.ready_time <= now)
+        .map(|staged| staged.transaction.clone())
+        .collect()
+    }
+
     pub fn poll_bundle(&mut self) -> Option<Arc<VerifiedBundle>> {
         self.sealed.pop_front()
     }
@@ -118,7 +145,14 @@ impl Bundler {
         version: ProtocolVersion,
         local: &mut LocalTransactions,
     ) {
+        // Ticks jitter.
+        let turn_wait =
+            (self.turn_time).map(|time| time.duration_since(effects.now + TICK_INTERVAL));
+        if turn_wait == Some(Duration::ZERO) {
+            (self.turn_time, self.last_turn_time) = (None, effects.now);
+        }
         for (class_index, staging) in self.staging.iter_mut().enumerate() {
+            let turn_wait = turn_wait.filter(|_| class_index == BundleClass::Ordinary as usize);
             for StagedTransaction { transaction, .. } in &staging.transactions {
                 // A rollback can undo an upgrade, and peers ban the origin of an invalid bundle.
                 if transaction.check_version(version).is_err()
@@ -129,7 +163,7 @@ impl Bundler {
             }
             (staging.transactions)
                 .retain(|staged| local.get_stage(&staged.transaction.id()) == Some(Stage::Staged));
-            while let Some(transactions) = staging.take_sealable(effects.now) {
+            while let Some(transactions) = staging.take_sealable(effects.now, turn_wait) {
                 let encodings = Vec::from_iter(
                     transactions
                         .iter()

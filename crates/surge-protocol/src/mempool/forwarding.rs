@@ -14,7 +14,8 @@ use surge_ledger::{
 
 use super::{
     JobOutput, MAINTENANCE_INTERVAL, Mempool, MempoolJobResult, MempoolMessage, batches::Views,
-    fees::WORK_PER_BYTE, local::Stage, scripts::Submitter, work_queue::WorkQueue,
+    delegation::Delegation, fees::WORK_PER_BYTE, local::Stage, scripts::Submitter,
+    work_queue::WorkQueue,
 };
 use crate::{
     Effects, Job, JobPriority, Message, PeerId, Priority, cost, jobs::MAX_BACKLOG,
@@ -27,9 +28,10 @@ const REFUSED_LINK_DIVISOR: usize = 4;
 /// transaction, so a correct peer with an equal link stays below it. Any other times out.
 const REFUSAL_US_PER_S: u64 = 1_000_000 / (4 * REFUSED_LINK_DIVISOR as u64);
 
-/// A forwarded batch after its stateless checks.
+/// A peer's batch after its stateless checks, and whether it is delegated.
 pub(super) type VerifiedBatch = (
     PeerId,
+    bool,
     Result<Vec<Arc<VerifiedTransaction>>, TransactionError>,
 );
 
@@ -42,29 +44,37 @@ fn count_batch_bytes(batch: &[EncodedTransaction]) -> usize {
     batch.iter().map(|transaction| transaction.0.len()).sum()
 }
 
+fn has_room(batch: &[EncodedTransaction], size: usize) -> bool {
+    batch.len() < MAX_BUNDLE_TRANSACTIONS && count_batch_bytes(batch) + size <= MAX_BUNDLE_BYTES
+}
+
+/// Sends `transactions` in messages of at most one bundle's worth.
+pub(super) fn send_batches(
+    effects: &mut Effects,
+    peer: PeerId,
+    transactions: Vec<EncodedTransaction>,
+    create_message: fn(Vec<EncodedTransaction>) -> MempoolMessage,
+) {
+    let mut transactions = transactions.into_iter().peekable();
+    while let Some(first) = transactions.next() {
+        let mut batch = vec![first];
+        while let Some(next) = transactions.next_if(|next| has_room(&batch, next.0.len())) {
+            batch.push(next);
+        }
+        // Peers can fetch EB data from others, but these transactions only from this node.
+        effects.send(peer, Priority::Committed, create_message(batch));
+    }
+}
+
 #[derive(Debug)]
 struct PeerState {
     identity: ed25519::PublicKey,
-    /// At most one bundle's worth of transactions.
     unsent: Vec<EncodedTransaction>,
     /// Other pools are preferred until this time.
     backoff_time: Timestamp,
     /// The peer is no target until this time, even if there is no other.
     resume_time: Timestamp,
     refusal_allowance_us: TokenBucket,
-}
-
-impl PeerState {
-    fn flush_batch(&mut self, effects: &mut Effects, peer: PeerId) {
-        if !self.unsent.is_empty() {
-            // Peers can fetch EB data from others, but these transactions only from this node.
-            effects.send(
-                peer,
-                Priority::Committed,
-                MempoolMessage::Forward(std::mem::take(&mut self.unsent)),
-            );
-        }
-    }
 }
 
 #[derive(Debug, Default)]
@@ -77,7 +87,7 @@ pub(super) struct Forwarder {
     /// Bytes assigned by turn, which determine whose turn it is.
     assigned_bytes: usize,
     /// The batches that peers have forwarded to this node.
-    unverified: WorkQueue<PeerId, (PeerId, Vec<Bytes>)>,
+    unverified: WorkQueue<PeerId, (PeerId, bool, Vec<Bytes>)>,
 }
 
 impl Forwarder {
@@ -131,16 +141,22 @@ impl Forwarder {
 
     pub fn flush_batches(&mut self, effects: &mut Effects) {
         for (peer, state) in &mut self.peers {
-            state.flush_batch(effects, *peer);
+            send_batches(
+                effects,
+                *peer,
+                std::mem::take(&mut state.unsent),
+                MempoolMessage::Forward,
+            );
         }
     }
 
-    /// Starts the stateless checks of a batch that `peer` forwarded.
+    /// Starts the stateless checks of a batch that `peer` forwarded or delegated.
     pub fn verify_batch(
         &mut self,
         effects: &mut Effects,
         peer: PeerId,
         batch: Vec<EncodedTransaction>,
+        is_delegated: bool,
     ) {
         let (count, size) = (batch.len(), count_batch_bytes(&batch));
         if count > MAX_BUNDLE_TRANSACTIONS || size > MAX_BUNDLE_BYTES {
@@ -174,7 +190,8 @@ impl Forwarder {
             refusal_allowance_us.take(effects.now, link_time.as_micros().max(1) as u64);
             return effects.send(peer, Priority::Committed, refusal);
         }
-        self.unverified.push_request(peer, (peer, encodings), work);
+        self.unverified
+            .push_request(peer, (peer, is_delegated, encodings), work);
         self.start_verification(effects);
     }
 
@@ -190,7 +207,7 @@ impl Forwarder {
             && let Some((batch, work)) = self.unverified.pop_request()
         {
             job_work += work;
-            count += batch.1.len();
+            count += batch.2.len();
             batches.push(batch);
         }
         if batches.is_empty() {
@@ -203,8 +220,12 @@ impl Forwarder {
             JobPriority::Unreferenced,
             cost,
             move |_| {
-                let results = batches.into_iter().map(|(peer, encodings)| {
-                    (peer, verify_transactions(&encodings).into_iter().collect())
+                let results = batches.into_iter().map(|(peer, is_delegated, encodings)| {
+                    (
+                        peer,
+                        is_delegated,
+                        verify_transactions(&encodings).into_iter().collect(),
+                    )
                 });
                 MempoolJobResult(JobOutput::Forwarded(results.collect()))
             },
@@ -229,7 +250,6 @@ impl Forwarder {
     /// Adds `bytes` to the batch for `required_peer`, or else for the pool whose turn it is.
     fn append_transaction(
         &mut self,
-        effects: &mut Effects,
         required_peer: Option<PeerId>,
         bytes: &Bytes,
     ) -> Option<PeerId> {
@@ -239,17 +259,25 @@ impl Forwarder {
             Some(self.targets[turn])
         })?;
         let state = self.peers.get_mut(&peer)?;
-        if state.unsent.len() == MAX_BUNDLE_TRANSACTIONS
-            || count_batch_bytes(&state.unsent) + bytes.len() > MAX_BUNDLE_BYTES
-        {
-            state.flush_batch(effects, peer);
-        }
         state.unsent.push(EncodedTransaction(bytes.clone()));
         Some(peer)
     }
 }
 
 impl Mempool {
+    /// Returns whether a peer can know all parents of `transaction`. Sets `required_peer` if only one can.
+    pub(super) fn has_known_parents(
+        &self,
+        transaction: &VerifiedTransaction,
+        required_peer: &mut Option<PeerId>,
+    ) -> bool {
+        (self.local.iter_parents(transaction)).all(|parent| match parent.stage {
+            Stage::Bundled(_) => true,
+            Stage::Forwarded(peer) => *required_peer.get_or_insert(peer) == peer,
+            _ => false,
+        })
+    }
+
     /// Sends `transaction` to a pool that knows all its parents, or holds it until one does.
     pub(super) fn forward_transaction(
         &mut self,
@@ -257,18 +285,10 @@ impl Mempool {
         transaction: &VerifiedTransaction,
     ) {
         let mut required_peer = None;
-        let has_known_parents =
-            self.local
-                .iter_parents(transaction)
-                .all(|parent| match parent.stage {
-                    Stage::Bundled(_) => true,
-                    Stage::Forwarded(peer) => *required_peer.get_or_insert(peer) == peer,
-                    _ => false,
-                });
-        if has_known_parents
-            && let Some(peer) =
-                self.forwarder
-                    .append_transaction(effects, required_peer, transaction.bytes())
+        if self.has_known_parents(transaction, &mut required_peer)
+            && let Some(peer) = self
+                .forwarder
+                .append_transaction(required_peer, transaction.bytes())
         {
             self.local.set_forwarded(&transaction.id(), true);
             self.local.set_stage(
@@ -300,6 +320,15 @@ impl Mempool {
             if let Some(entry) = self.local.get_entry(id)
                 && entry.stage == Stage::Forwarded(peer)
             {
+                if matches!(entry.delegation, Some(Delegation::Sent(..)))
+                    && self.bundler.can_bundle()
+                {
+                    let transaction = entry.transaction.clone();
+                    self.counters.delegation_refusals += 1;
+                    self.delegator.record_refusal(effects.now, peer);
+                    self.stage_transaction(effects, transaction, false);
+                    continue;
+                }
                 let size = entry.transaction.size();
                 // No pool takes a fee that the floor has passed, so this node must bundle it.
                 let is_outbid = entry.rank.chain_level < self.flow.prices().floor;
@@ -312,7 +341,11 @@ impl Mempool {
     }
 
     /// Admits a peer's transactions under the same rules as a client's.
-    pub(super) fn admit_forwarded(&mut self, effects: &mut Effects, (peer, result): VerifiedBatch) {
+    pub(super) fn admit_forwarded(
+        &mut self,
+        effects: &mut Effects,
+        (peer, is_delegated, result): VerifiedBatch,
+    ) {
         let Some(sender) = self.forwarder.peers.get(&peer) else {
             return;
         };
@@ -331,6 +364,13 @@ impl Mempool {
         let mut refused_ids = Vec::new();
         for transaction in transactions {
             let id = transaction.id();
+            if is_delegated {
+                if !(can_admit && is_from_pool && self.admit_delegated(effects, peer, transaction))
+                {
+                    refused_ids.push(id);
+                }
+                continue;
+            }
             let submitter = Submitter::Peer(peer, self.postponed.record_arrival(effects.now));
             if can_admit && self.defer_admission(effects, submitter, &transaction) {
                 continue;

@@ -20,6 +20,7 @@ use surge_ledger::{TransactionError, TransactionId, VerifiedTransaction};
 use super::{
     MAX_BATCH_COUNT, Mempool,
     batches::{AppliedBatch, Change, iter_block_batches},
+    delegation::Delegation,
     lane::LaneState,
     local::{Rank, Stage, Verification},
     pending::Verdict,
@@ -178,6 +179,7 @@ impl Mempool {
         let entries = ids.iter().filter_map(|id| self.local.get_entry(id));
         // Under overload, ever fewer nodes admit each copy, so help from them counts half.
         let own_bytes = entries
+            .filter(|entry| entry.delegation != Some(Delegation::Received))
             .map(|entry| entry.transaction.size() as u64 >> u32::from(entry.was_copied))
             .sum();
         if let Some(manifest) = batch.manifest {
@@ -414,7 +416,10 @@ impl Mempool {
                 break;
             };
             let (id, stage, bundle_time) = (entry.transaction.id(), entry.stage, entry.bundle_time);
-            let ttl_time = self.get_queue_deadline(&entry.transaction);
+            let (ttl_time, delegation) = (
+                self.get_queue_deadline(&entry.transaction),
+                entry.delegation,
+            );
             // Congestion may have grown since the denial.
             let awaits_copy = entry
                 .denial_time
@@ -425,6 +430,7 @@ impl Mempool {
             self.local.set_stage(&id, stage, now + RECHECK_INTERVAL);
             match stage {
                 Stage::Held if awaits_copy => continue,
+                Stage::Forwarded(_) if self.extend_delegation(now, &id) => continue,
                 Stage::Forwarded(peer) => {
                     self.forwarder.record_timeout(effects, peer);
                     self.local.mark_sent(&id);
@@ -436,6 +442,9 @@ impl Mempool {
                         let recheck_time = super::get_next_multiple(now, RECHECK_INTERVAL);
                         self.local.set_stage(&id, stage, recheck_time);
                         continue;
+                    }
+                    if let Some(Delegation::Sent(peer, _)) = delegation {
+                        self.delegator.record_failure(now, peer);
                     }
                 }
                 _ => {}

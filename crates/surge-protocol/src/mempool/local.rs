@@ -17,6 +17,7 @@ use surge_ledger::{
 use super::{
     backlog_lists::{BacklogKey, compute_backlog_key},
     batches::BatchId,
+    delegation::Delegation,
     fees::{FeeHistogram, FeeLevel, PackageFees},
     id_index::{BatchIndex, ChildIndex},
     pending::{
@@ -144,6 +145,7 @@ pub(super) struct Entry {
     pub denial_time: Option<Timestamp>,
     /// Whether this node has sent it to a peer that did not refuse it, or received it from one.
     pub was_forwarded: bool,
+    pub delegation: Option<Delegation>,
     /// Whether it may have left this node without a reply, or before it was read from disk.
     was_sent: bool,
     /// Whether another node bundled it before this node had released it.
@@ -604,6 +606,7 @@ impl LocalTransactions {
             deadline: deadline.into(),
             denial_time: None,
             was_forwarded: false,
+            delegation: None,
             was_sent: false,
             was_copied: false,
             class,
@@ -722,6 +725,12 @@ impl LocalTransactions {
     pub fn set_forwarded(&mut self, id: &TransactionId, was_forwarded: bool) {
         if let Some(entry) = self.entries.get_mut(id) {
             entry.was_forwarded = was_forwarded;
+        }
+    }
+
+    pub fn set_delegation(&mut self, id: &TransactionId, delegation: Delegation) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            (entry.delegation, entry.was_forwarded) = (Some(delegation), true);
         }
     }
 

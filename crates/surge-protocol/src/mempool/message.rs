@@ -1,4 +1,4 @@
-//! The wire format of forwarding and claims.
+//! The wire format of forwarding, delegation and claims.
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::BlockHash;
@@ -13,7 +13,7 @@ pub enum MempoolMessage {
     /// Asks a pool to admit transactions for a node without stake.
     #[n(0)]
     Forward(#[n(0)] Vec<EncodedTransaction>),
-    /// The forwarded transactions that the pool did not admit.
+    /// The forwarded or delegated transactions that the pool did not admit.
     #[n(1)]
     Refuse(#[n(0)] Vec<TransactionId>),
     /// The sender has a path to the issuer of block `root`, with this round-trip time.
@@ -46,6 +46,15 @@ pub enum MempoolMessage {
     /// The one reply to a request.
     #[n(18)]
     BacklogLists(#[n(0)] Vec<BacklogList>),
+    /// The sender seals its next partial bundle after this time, and accepts `Delegate` until then.
+    #[n(8)]
+    Turn {
+        #[n(0)]
+        delay_ms: u16,
+    },
+    /// Asks a pool to seal, at its turn, transactions that the sender has released and claimed.
+    #[n(9)]
+    Delegate(#[n(0)] Vec<EncodedTransaction>),
 }
 
 impl crate::VersionedMessage for MempoolMessage {
@@ -53,6 +62,8 @@ impl crate::VersionedMessage for MempoolMessage {
         match self {
             Self::Cpu(_)
             | Self::MissingParents(_)
+            | Self::Turn { .. }
+            | Self::Delegate(_)
             | Self::OfferBacklogLists(_)
             | Self::RequestBacklogLists(_)
             | Self::BacklogLists(_) => WireVersion::V6,

@@ -66,6 +66,12 @@ impl Mempool {
             mempool_denied_claims_total: counters.denied,
             /// Transactions queued again because producers skipped their bundle
             mempool_rebundled_total: counters.rebundled,
+            /// Transactions sent to a peer that seals sooner
+            mempool_delegated_total: counters.delegated,
+            /// Delegated transactions that the peer refused
+            mempool_delegation_refusals_total: counters.delegation_refusals,
+            /// Delegated transactions that did not come back in a bundle in time
+            mempool_delegation_timeouts_total: counters.delegation_timeouts,
             /// Transaction bytes in the bundles that this node sealed
             mempool_bundled_bytes_total: self.bundler.bundled_bytes,
         });

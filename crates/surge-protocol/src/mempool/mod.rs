@@ -6,8 +6,8 @@
 //!    `replacement`, `speculation` and `reservation`. `local` tracks it from then on. Its Plutus
 //!    `scripts` run in a job beforehand.
 //! 2. `release` takes it from the queue when `flow` permits, and `claims` checks that no other
-//!    node is about to bundle it. The `bundler` seals it, or a node without stake hands it to a pool
-//!    in `forwarding`.
+//!    node is about to bundle it. The `bundler` seals it, or a peer that seals sooner does, in
+//!    `delegation`. A node without stake hands it to a pool in `forwarding`.
 //! 3. Its bundle reaches the `pool` of every node, from which a producer's `selection` reads.
 //! 4. `lifecycle` follows it through conflicts, commits and rollbacks, until it is confirmed or its
 //!    `expiry` is final. Clients read the result through `status`.
@@ -26,6 +26,7 @@ mod bundler;
 mod capacity;
 mod claims;
 mod copies;
+mod delegation;
 mod evicted;
 mod evicted_index;
 mod expiry;
@@ -76,6 +77,7 @@ use self::{
     batches::{BatchId, Views, iter_block_batches},
     bundler::Bundler,
     claims::ClaimTree,
+    delegation::Delegator,
     evicted::ReloadedExpiries,
     expiry::{Outcomes, UndecidedExpiries},
     flow::{AdmissionController, Measurements},
@@ -166,6 +168,9 @@ struct Counters {
     replaced: u64,
     denied: u64,
     rebundled: u64,
+    delegated: u64,
+    delegation_refusals: u64,
+    delegation_timeouts: u64,
 }
 
 /// The transactions that this node admitted, and the bundles from which it can forge.
@@ -204,6 +209,7 @@ pub struct Mempool {
     backlog_lists: BacklogLists,
     missing_parents: MissingParents,
     forwarder: Forwarder,
+    delegator: Delegator,
     bundler: Bundler,
     pool: BundlePool,
 }
@@ -246,6 +252,7 @@ impl Mempool {
             backlog_lists: BacklogLists::new(config.clone()),
             missing_parents: MissingParents::new(),
             forwarder: Forwarder::default(),
+            delegator: Delegator::new(effects),
             bundler: Bundler::new(node_key),
             pool: BundlePool::new(config.clone()),
             scripts: Default::default(),
@@ -268,6 +275,7 @@ impl Mempool {
         self.backlog_lists.add_peer(effects, peer);
         self.missing_parents.add_peer(peer);
         self.forwarder.add_peer(peer, info.identity);
+        self.delegator.add_peer(effects, peer, info);
         self.flow.lane.slow_quorum.add_peer(effects, peer, info);
     }
 
@@ -276,11 +284,17 @@ impl Mempool {
         self.flow.lane.slow_quorum.update_peer_stakes(has_stake);
     }
 
+    /// Sets the peers whose bundles nodes relay without delay. Only those are delegated transactions.
+    pub fn update_peer_origins(&mut self, is_regular: impl FnMut(&ed25519::PublicKey) -> bool) {
+        self.delegator.update_origins(is_regular);
+    }
+
     pub fn remove_peer(&mut self, effects: &mut Effects, peer: PeerId) {
         self.claims.remove_peer(effects, peer);
         self.backlog_lists.remove_peer(peer);
         self.missing_parents.remove_peer(peer);
         self.forwarder.remove_peer(peer);
+        self.delegator.remove_peer(peer);
         self.flow.lane.slow_quorum.remove_peer(peer);
         let ids = self
             .local
@@ -291,7 +305,20 @@ impl Mempool {
 
     pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: MempoolMessage) {
         match message {
-            MempoolMessage::Forward(batch) => self.forwarder.verify_batch(effects, peer, batch),
+            MempoolMessage::Forward(batch) => {
+                self.forwarder.verify_batch(effects, peer, batch, false)
+            }
+            MempoolMessage::Delegate(batch) => {
+                self.forwarder.verify_batch(effects, peer, batch, true)
+            }
+            MempoolMessage::Turn { delay_ms } => {
+                let (delay, interval) = (
+                    Duration::from_millis(delay_ms.into()),
+                    self.get_seal_interval(effects),
+                );
+                self.delegator
+                    .record_turn(effects.now, peer, delay, interval)
+            }
             MempoolMessage::Refuse(ids) => self.retry_forwarding(effects, peer, &ids),
             MempoolMessage::Route { root, delay_ms } => {
                 self.claims.handle_route(effects, peer, root, delay_ms)

@@ -123,9 +123,12 @@ impl Mempool {
     /// Returns whether producers may select `entry` after a later transaction with the same fee level.
     pub(super) fn may_be_overtaken(&self, entry: &Entry) -> bool {
         let rank = entry.rank;
+        // A delegated parent is in another bundle, which may reach a producer later.
+        let may_delegate = self.bundler.turn_time.is_some();
         rank.has_scripts
             || rank.is_ranking_only
-            || (self.local.iter_parents(&entry.transaction)).any(|parent| parent.may_be_overtaken)
+            || (self.local.iter_parents(&entry.transaction))
+                .any(|parent| parent.may_be_overtaken || may_delegate)
     }
 
     /// The wait takes at most half of the time for which an EB can carry `spend`.

@@ -9,6 +9,7 @@ use super::{
     MAINTENANCE_INTERVAL, Mempool, PROPAGATION_DELAY,
     backlog_lists::{BacklogKey, compute_backlog_key},
     bundler::{BundleClass, StagedTransaction},
+    delegation::Delegation,
     get_next_multiple,
     lane::LaneState,
     local::{Entry, QueueClass, QueueOrder, Stage},
@@ -79,8 +80,10 @@ impl Mempool {
         // Like admission and like the peers, it follows the clock and not the tip.
         let version = self.get_parameters().protocol_version;
         self.bundler.queue_report = self.flow.get_queue_report(self.local.sizes());
+        self.delegate_transactions(effects);
         self.bundler
             .seal_bundles(effects, &self.config, version, &mut self.local);
+        self.schedule_turn(effects);
     }
 
     /// Lists the backlog, and the transactions that have waited so long that their clients may send copies.
@@ -150,8 +153,16 @@ impl Mempool {
         }
     }
 
+    /// Returns the time between two partial bundles, which is zero while the links are idle.
+    pub(super) fn get_seal_interval(&self, effects: &Effects) -> Duration {
+        let limits = &effects.limits.mempool;
+        let pool_count = self.views.get_context().committee.seats().len();
+        self.traffic.get_seal_interval(limits, pool_count)
+            * self.traffic.is_link_busy(limits).into()
+    }
+
     /// Urgent transactions are too few to waste bandwidth, so they are sealed at once.
-    fn stage_transaction(
+    pub(super) fn stage_transaction(
         &mut self,
         effects: &Effects,
         transaction: Arc<VerifiedTransaction>,
@@ -160,16 +171,20 @@ impl Mempool {
         let (id, limits) = (transaction.id(), &effects.limits.mempool);
         self.local
             .set_stage(&id, Stage::Staged, self.get_queue_deadline(&transaction));
-        if !self.claims.claim_transaction(&transaction) {
+        // The peer that delegated it has claimed it, and has waited for a denial.
+        let is_claimed = (self.local.get_entry(&id)).is_some_and(|entry| {
+            entry.delegation == Some(Delegation::Received) && entry.bundle_time.is_none()
+        });
+        if !is_claimed && !self.claims.claim_transaction(&transaction) {
             self.hold_duplicate(effects, &id);
         }
         let (mut ready_time, mut seal_interval) = (effects.now, Duration::ZERO);
         if self.traffic.is_link_busy(limits) && !is_urgent {
             ready_time += self
                 .claims
-                .get_claim_wait(effects, self.flow.lane.has_backlog());
-            let pool_count = self.views.get_context().committee.seats().len();
-            seal_interval = self.traffic.get_seal_interval(limits, pool_count);
+                .get_claim_wait(effects, self.flow.lane.has_backlog())
+                * (!is_claimed).into();
+            seal_interval = self.get_seal_interval(effects);
         }
         // A bundle costs every node as much CPU time as several transactions.
         if self.flow.lane.slow_quorum.is_quorum_slow() && !is_urgent {

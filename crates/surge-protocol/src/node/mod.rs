@@ -260,6 +260,8 @@ impl Node {
             throttle_delay: self.diffusion.get_loan_delay(effects.now),
             is_near_origin_limit: self.diffusion.is_near_origin_limit(),
         };
+        (self.mempool)
+            .update_peer_origins(|key| self.diffusion.is_regular_origin(effects.now, key));
         self.mempool.handle_tick(effects, load);
         self.diffusion.set_gateway(self.mempool.is_gateway(effects));
         self.diffusion

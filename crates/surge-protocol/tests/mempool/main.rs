@@ -6,6 +6,7 @@ mod backlog_lists;
 mod congestion;
 mod contests;
 mod copies;
+mod delegation;
 mod dependencies;
 mod feed;
 mod known_issues;
