@@ -90,7 +90,9 @@ impl EbProposal {
         );
         let replaces = self.replaces.as_ref();
         let actual = replaces.map_or(0, |replacement| replacement.certificate.signers.len());
-        let maximum = config.consensus.committee_size.into();
+        let maximum = config
+            .get_max_seat_count(parameters.protocol_version)
+            .into();
         ensure!(
             actual <= maximum,
             EbProposalError::ReplacementSize { actual, maximum }

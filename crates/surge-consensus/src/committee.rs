@@ -3,9 +3,30 @@
 use std::cmp::Reverse;
 
 use surge_crypto::bls;
-use surge_ledger::{Coin, PoolId, PoolStake};
+use surge_ledger::{Coin, PoolId, PoolStake, ProtocolVersion};
 
-use crate::{PoolKeys, SeatIndex};
+use crate::{ChainConfig, PoolKeys, SeatIndex};
+
+/// A committee grows to at most this many seats, with which a certificate has 512 B of signers.
+const MAX_GROWN_SEAT_COUNT: u16 = 4_096;
+
+/// A committee grows while the pools without a seat hold more than this fraction of stake.
+const UNSEATED_STAKE_DIVISOR: Coin = 100;
+
+impl ChainConfig {
+    /// Returns the committee of `pools` in an epoch of protocol `version`.
+    pub fn select_committee(&self, pools: &[PoolStake], version: ProtocolVersion) -> Committee {
+        let max_seat_count = self.get_max_seat_count(version);
+        Committee::with_growth(pools, self.consensus.committee_size, max_seat_count)
+    }
+
+    pub(crate) fn get_max_seat_count(&self, version: ProtocolVersion) -> u16 {
+        match version.rules().has_growing_committee {
+            true => self.consensus.committee_size.max(MAX_GROWN_SEAT_COUNT),
+            false => self.consensus.committee_size,
+        }
+    }
+}
 
 /// One pool's membership of a committee.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,20 +50,29 @@ impl Committee {
     /// Seats at most `committee_size` of `pools`. The caller has checked proof of possession for
     /// every voting key.
     pub fn new(pools: &[PoolStake], committee_size: u16) -> Self {
+        Self::with_growth(pools, committee_size, committee_size)
+    }
+
+    /// Like [`Self::new`], but adds seats until they have 99% of stake or number `max_seat_count`.
+    fn with_growth(pools: &[PoolStake], committee_size: u16, max_seat_count: u16) -> Self {
+        let total_stake = (pools.iter().map(|pool| pool.stake)).fold(0, Coin::saturating_add);
         let mut candidates: Vec<_> = pools.iter().filter(|pool| pool.stake > 0).collect();
         candidates.sort_unstable_by_key(|pool| (Reverse(pool.stake), pool.id));
-        let seats = candidates
-            .iter()
-            .take(committee_size.into())
-            .map(|pool| Seat {
+        let (mut seats, mut unseated_stake) = (Vec::new(), total_stake);
+        for pool in candidates.into_iter().take(max_seat_count.into()) {
+            if seats.len() >= committee_size.into()
+                && unseated_stake <= total_stake / UNSEATED_STAKE_DIVISOR
+            {
+                break;
+            }
+            unseated_stake = unseated_stake.saturating_sub(pool.stake);
+            seats.push(Seat {
                 pool_id: pool.id,
                 stake: pool.stake,
                 voting_key: pool.voting_key,
             });
-        Self {
-            seats: seats.collect(),
-            total_stake: (pools.iter().map(|pool| pool.stake)).fold(0, Coin::saturating_add),
         }
+        Self { seats, total_stake }
     }
 
     /// The seats, indexed by [`SeatIndex`].

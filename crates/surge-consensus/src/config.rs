@@ -24,7 +24,7 @@ pub struct ConsensusConstants {
     pub slot_length_ms: u64,
     /// Slots per epoch.
     pub epoch_length_slots: u64,
-    /// Maximum number of committee seats.
+    /// Number of committee seats. From protocol version 5, more are added up to 99% of stake.
     pub committee_size: u16,
     /// Slots between two evolutions of a KES key.
     pub kes_period_slots: u64,

@@ -55,7 +55,7 @@ pub struct ConsensusParameters {
     pub confirmation_depth: u64,
     /// Duration of one checkpoint voting round.
     pub checkpoint_round_ms: u64,
-    /// Maximum number of committee seats.
+    /// Number of committee seats. From protocol version 5, more are added up to 99% of stake.
     pub committee_size: u16,
     /// Praos's delay bound Δ: the time in which a block must be adopted across the network.
     pub delta_slots: u64,

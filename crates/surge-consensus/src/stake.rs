@@ -76,8 +76,8 @@ pub(crate) struct ValidatorSet {
 impl ValidatorSet {
     pub fn new(config: &ChainConfig, pools: Vec<PoolStake>, parameters: Arc<Parameters>) -> Self {
         Self {
+            committee: Arc::new(config.select_committee(&pools, parameters.protocol_version)),
             parameters,
-            committee: Arc::new(Committee::new(&pools, config.consensus.committee_size)),
             stake: Arc::new(StakeDistribution::new(pools)),
         }
     }

@@ -1,10 +1,11 @@
 //! Committee selection and the conditions under which a certificate is valid.
 
 use surge_consensus::{
-    AnnouncementId, Bitmap, Certificate, CertificateError, Committee, Vote, VoteSubject,
+    AnnouncementId, Bitmap, Certificate, CertificateError, ChainRule, Committee, Vote, VoteSubject,
+    testing::TestNetwork,
 };
 use surge_crypto::{Hash28, Hash32, bls, codec};
-use surge_ledger::{PoolId, PoolStake};
+use surge_ledger::{PoolId, PoolStake, ProtocolVersion};
 
 const GENESIS_HASH: Hash32 = Hash32([1; 32]);
 const SUBJECT: VoteSubject = VoteSubject::EndorserBlock(AnnouncementId(Hash32([2; 32])));
@@ -48,6 +49,29 @@ fn seats_are_ordered_by_stake_then_pool_id() {
         .map(|pool| committee.find_seat(&pool.id))
         .collect();
     assert_eq!(seats, [Some(1), Some(0), Some(2), None]);
+}
+
+#[test]
+fn committee_grows_to_99_percent_of_stake_from_version_5() {
+    let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |genesis| {
+        genesis.consensus.committee_size = 2
+    });
+    let count_seats = |pools: &[PoolStake], version| {
+        let committee = network.config.select_committee(pools, version);
+        committee.seats().len()
+    };
+    for (stakes, expected) in [
+        ([995, 2, 2, 1], 2),
+        ([500, 490, 5, 5], 2),
+        ([500, 489, 6, 5], 3),
+        ([500, 400, 89, 11], 4),
+    ] {
+        let pools = create_pools(&stakes);
+        assert_eq!(count_seats(&pools, ProtocolVersion::V5), expected);
+        assert_eq!(count_seats(&pools, ProtocolVersion::V4), 2);
+    }
+    let equal_pools = vec![create_pools(&[1]).remove(0); 5_000];
+    assert_eq!(count_seats(&equal_pools, ProtocolVersion::V5), 4_096);
 }
 
 #[test]

@@ -58,6 +58,8 @@ pub struct Rules {
     pub has_queue_reports: bool,
     /// The state hash covers the position in the chain of each new output.
     pub has_hashed_positions: bool,
+    /// The committee grows beyond `committee_size` until it has 99% of stake.
+    pub has_growing_committee: bool,
     /// Plutus V1 scripts run, and may be witnesses. Otherwise an EB is invalid if one of its bundles
     /// has such a witness, even in a transaction that it does not select.
     pub has_plutus_v1: bool,
@@ -92,6 +94,7 @@ impl Rules {
             has_endorsed_timing: version >= ProtocolVersion::V5,
             has_queue_reports: version >= ProtocolVersion::V5,
             has_hashed_positions: version >= ProtocolVersion::V5,
+            has_growing_committee: version >= ProtocolVersion::V5,
             has_plutus_v1: version >= ProtocolVersion::V5,
         }
     }

@@ -10,9 +10,11 @@ use bytes::Bytes;
 use fjall::{Keyspace, Readable, Slice, Snapshot};
 use minicbor::Decode;
 use surge_consensus::{
-    BlockBody, BlockHash, Bundle, CheckpointCertificate, Height, Manifest, StakeSnapshot,
+    BlockBody, BlockHash, Bundle, ChainConfig, CheckpointCertificate, Committee, Height, Manifest,
+    StakeSnapshot,
 };
 use surge_crypto::codec;
+use surge_ledger::ProtocolVersion;
 use surge_ledger::TransactionId;
 use surge_protocol::{Admission, HistoryGap, Object, ObjectKey, TransactionLocation};
 
@@ -137,6 +139,19 @@ impl Reader {
     /// Returns a stake snapshot that a confirmed block has used or taken, unless it is damaged.
     pub fn get_stake_snapshot(&self, snapshot_index: u64) -> Result<Option<StakeSnapshot>> {
         self.get_replaceable_value(Prefix::Stake.join_number(snapshot_index))
+    }
+
+    /// Returns the committee of [`Self::get_stake_snapshot`].
+    pub fn get_committee(
+        &self,
+        config: &ChainConfig,
+        snapshot_index: u64,
+    ) -> Result<Option<Committee>> {
+        let key = Prefix::SnapshotVersion.join_number(snapshot_index);
+        // All versions of earlier releases select the same committee.
+        let version = (self.get_value(&self.tables.chain, key)?).unwrap_or(ProtocolVersion::V4);
+        let snapshot = self.get_stake_snapshot(snapshot_index)?;
+        Ok(snapshot.map(|pools| config.select_committee(&pools, version)))
     }
 
     /// Returns the confirmed blocks that the indexes of transactions and spends lack.

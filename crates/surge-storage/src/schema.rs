@@ -154,6 +154,8 @@ pub enum Prefix {
     Era = 31,
     /// `objects`: the key of an object that a peer must supply again, to that key.
     DamagedObject = 32,
+    /// `chain`: snapshot index to the protocol version of its epoch. Absent before disk format 6.
+    SnapshotVersion = 48,
 }
 
 impl Prefix {

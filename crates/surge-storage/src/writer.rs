@@ -129,6 +129,13 @@ pub fn store_summary(
             codec::encode(snapshot),
         );
     }
+    // An earlier release may have stored the older snapshots, without their versions.
+    if summary.snapshots.range(next_index..).next().is_some() {
+        for (index, version) in summary.block.iter_snapshot_versions() {
+            let key = Prefix::SnapshotVersion.join_number(index);
+            batch.insert(&tables.chain, key, codec::encode(&version));
+        }
+    }
     *stored_snapshots = summary.snapshots;
 }
 

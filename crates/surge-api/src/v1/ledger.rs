@@ -171,8 +171,8 @@ fn find_committee(chain: &Chain, snapshot_index: u64) -> ApiResult<Arc<Committee
     if let Some(committee) = blocks.find_map(|block| block.praos.get_committee(snapshot_index)) {
         return Ok(committee);
     }
-    let pools = chain.store.get_stake_snapshot(snapshot_index)?;
-    let pools = pools.ok_or_else(|| {
+    let committee = (chain.store).get_committee(&chain.state.config, snapshot_index)?;
+    committee.map(Arc::new).ok_or_else(|| {
         match snapshot_index < chain.view.confirmed.praos.context().snapshot_index {
             true => {
                 ApiError::unavailable(format!("this node lacks stake snapshot {snapshot_index}"))
@@ -181,11 +181,7 @@ fn find_committee(chain: &Chain, snapshot_index: u64) -> ApiResult<Arc<Committee
                 ApiError::not_found(format!("the chain has no stake snapshot {snapshot_index}"))
             }
         }
-    })?;
-    Ok(Arc::new(Committee::new(
-        &pools,
-        chain.state.config.consensus.committee_size,
-    )))
+    })
 }
 
 /// Returns a registered pool.

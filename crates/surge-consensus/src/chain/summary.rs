@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::{Hash32, codec};
-use surge_ledger::{LedgerState, LedgerSummary, OutputSet, PoolId};
+use surge_ledger::{LedgerState, LedgerSummary, OutputSet, PoolId, ProtocolVersion};
 
 use crate::praos::Nonces;
 use crate::stake::ValidatorSet;
@@ -96,6 +96,12 @@ impl BlockSummary {
     /// Returns the keys of [`ChainSummary::snapshots`].
     pub fn snapshot_indexes(&self) -> &[u64] {
         &self.snapshot_indexes
+    }
+
+    /// Iterates over the snapshot indexes, each with the protocol version of its epoch.
+    pub fn iter_snapshot_versions(&self) -> impl Iterator<Item = (u64, ProtocolVersion)> {
+        let versions = (self.parameters.iter()).map(|parameters| parameters.protocol_version);
+        self.snapshot_indexes.iter().copied().zip(versions)
     }
 }
 

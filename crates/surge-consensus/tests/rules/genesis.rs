@@ -70,6 +70,9 @@ fn a_key_file_is_checked_when_it_is_loaded() {
 #[test]
 fn committee_of_a_new_genesis_holds_a_quorum() {
     let mut genesis = create_praos_network().genesis.clone();
+    genesis.consensus.committee_size = 2;
+    genesis.build().unwrap();
+    genesis.parameters.protocol_version = ProtocolVersion::V4;
     genesis.consensus.committee_size = 3;
     genesis.build().unwrap();
     genesis.consensus.committee_size = 2;

@@ -7,6 +7,27 @@ use super::*;
 use crate::StorageError;
 
 #[test]
+fn past_committee_keeps_the_size_of_its_protocol_version() {
+    use surge_ledger::ProtocolVersion;
+    for (version, expected_seat_count) in [(ProtocolVersion::V4, 1), (ProtocolVersion::V5, 2)] {
+        let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[800, 200], |genesis| {
+            genesis.reset_to_version(version);
+            genesis.consensus.committee_size = 1;
+        });
+        let (config, mut fixture) = (network.config.clone(), Fixture::with_network(network));
+        for epoch in 0..4 {
+            fixture.confirm_transactions(epoch * config.consensus.epoch_length_slots, &[]);
+        }
+        fixture.restart();
+        let committee = fixture.database.read().unwrap().get_committee(&config, 0);
+        assert_eq!(
+            committee.unwrap().unwrap().seats().len(),
+            expected_seat_count
+        );
+    }
+}
+
+#[test]
 fn confirmation_indexes_transactions_in_ledger_order() {
     let mut fixture = Fixture::new();
     let mut endorsed = fixture.create_payments(0..20);

@@ -157,9 +157,10 @@ impl StoppedNode {
         let (None, Some(database)) = (&committee, &self.database) else {
             return Ok(committee);
         };
-        let snapshot = database.read()?.get_stake_snapshot(snapshot_index)?;
-        let committee_size = self.chain.consensus.committee_size;
-        Ok(snapshot.map(|pools| Arc::new(Committee::new(&pools, committee_size))))
+        let committee = database
+            .read()?
+            .get_committee(&self.chain, snapshot_index)?;
+        Ok(committee.map(Arc::new))
     }
 
     /// Describes the confirmed blocks that the restarts of `statements` discard or may discard.

@@ -59,12 +59,13 @@ impl Connectivity {
         record: &RunRecord,
         stakes: &[u64],
         consensus: &ConsensusParameters,
+        seat_count: usize,
     ) -> Self {
         let total_stake = stakes.iter().sum();
         let mut seat_stakes = stakes.to_vec();
         for node in (0..stakes.len())
             .sorted_by_key(|&node| Reverse(stakes[node]))
-            .skip(consensus.committee_size.into())
+            .skip(seat_count)
         {
             seat_stakes[node] = 0;
         }

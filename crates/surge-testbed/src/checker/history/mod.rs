@@ -31,9 +31,10 @@ const EVENT_DELAY_MS: RunTime = 2_000;
 
 /// Returns the broken promises that `record` shows.
 pub fn check_history(plan: &NetworkPlan, record: &RunRecord) -> Vec<Violation> {
-    let consensus = plan.create_genesis(record.start_time_s).consensus;
+    let genesis = plan.create_genesis(record.start_time_s);
+    let (seat_count, consensus) = (super::count_genesis_seats(&genesis), genesis.consensus);
     let stakes: Vec<_> = plan.nodes.iter().map(|node| node.stake).collect();
-    let connectivity = Connectivity::new(plan, record, &stakes, &consensus);
+    let connectivity = Connectivity::new(plan, record, &stakes, &consensus, seat_count);
     let timelines: Vec<_> = record
         .nodes
         .iter()

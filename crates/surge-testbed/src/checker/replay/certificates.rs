@@ -9,7 +9,7 @@ use surge_consensus::{Certificate, EbCommit, Genesis, Header, VoteSubject};
 use surge_crypto::{Hash32, bls};
 
 use super::EbReport;
-use crate::checker::{QUORUM_PERCENT, is_quorum};
+use crate::checker::{QUORUM_PERCENT, count_genesis_seats, is_quorum};
 
 /// The IETF ciphersuite of minimal signatures with proof of possession.
 const CIPHERSUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -83,7 +83,7 @@ impl CertificateChecker {
             .clone()
             .sorted_by_key(|pool| (Reverse(pool.stake), pool.id));
         let seats = ranked_pools
-            .take(genesis.consensus.committee_size.into())
+            .take(count_genesis_seats(genesis))
             .map(|pool| (pool.stake, Some(pool.keys.voting_key)));
         Self {
             genesis_voters: Voters::new(seats, pools.map(|pool| pool.stake).sum()),
