@@ -25,6 +25,8 @@ pub(super) struct AddressRecord {
     pub round_trip_time: Option<Duration>,
     failure_count: u32,
     pub retry_at: Timestamp,
+    /// The node has not answered a join, so nothing dials it before this time.
+    pub overloaded_until: Timestamp,
 }
 
 pub(super) fn is_loopback(address: SocketAddr) -> bool {
@@ -164,6 +166,12 @@ impl AddressBook {
     pub fn defer_address(&mut self, address: SocketAddr, retry_at: Timestamp) {
         if let Some(record) = self.records.get_mut(&address) {
             record.retry_at = retry_at;
+        }
+    }
+
+    pub fn set_overloaded_until(&mut self, address: SocketAddr, time: Timestamp) {
+        if let Some(record) = self.records.get_mut(&address) {
+            record.overloaded_until = time;
         }
     }
 

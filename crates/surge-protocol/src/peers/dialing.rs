@@ -19,6 +19,7 @@ use crate::{Effects, Output, PeerId, PeerInfo};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const REDIAL_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_JOIN_JITTER: Duration = Duration::from_secs(15);
 /// A new peer needs about this long to join and to answer a request.
 const REDRAW_INTERVAL: Duration = Duration::from_secs(2);
 /// Smallest gain in round-trip time for which a near peer is replaced, besides a gain of a third.
@@ -332,8 +333,19 @@ impl PeerManager {
         }
     }
 
+    /// Returns the time from an unanswered join until its address is dialed again. It differs between
+    /// nodes, because thousands that start together would otherwise keep a bootstrap node's link full.
+    pub(super) fn get_join_backoff(&self) -> Duration {
+        let fraction = f64::from(self.own_identity.0[0]) / f64::from(u8::MAX);
+        PENDING_TIMEOUT + MAX_JOIN_JITTER.mul_f64(fraction)
+    }
+
     fn dial_address(&mut self, effects: &mut Effects, address: SocketAddr, role: Role) {
         let started_at = effects.now;
+        let record = self.address_book.get_record(address);
+        if record.is_some_and(|record| started_at < record.overloaded_until) {
+            return;
+        }
         self.dial_schedule
             .pending
             .entry(address)

@@ -229,6 +229,8 @@ impl PeerManager {
         self.present_advertisements(effects, peer);
         if info.is_outbound {
             effects.send(peer, Priority::Control, PeerMessage::Join(self.own_address));
+            let retry_time = effects.now + self.get_join_backoff();
+            (self.address_book).set_overloaded_until(info.address, retry_time);
         }
         let connection = Connection {
             listen_address: info.is_outbound.then_some(info.address),
@@ -273,6 +275,7 @@ impl PeerManager {
                 true,
             ) => {
                 let source = connection.info.address;
+                (self.address_book).set_overloaded_until(source, Timestamp::default());
                 if self.relay_addresses.is_empty() {
                     for address in addresses.into_iter().take(MAX_SHARED_ADDRESSES) {
                         self.address_book.insert_address(effects, address, source);

@@ -11,6 +11,30 @@ use super::*;
 use crate::Event;
 
 #[test]
+fn nodes_redial_at_different_times_after_an_unanswered_join() {
+    let mut network = Network::new(20);
+    let (address, start_time) = (get_address(0), network.now);
+    let redial_delays = network.nodes[1..].iter_mut().map(|(manager, effects)| {
+        let info = PeerInfo {
+            address,
+            ..crate::testing::create_peer_info(get_identity(0), true, Duration::ZERO)
+        };
+        effects.now = start_time;
+        manager.handle_connected(effects, PeerId(1), info);
+        let is_redial =
+            |output| matches!(output, Output::Connect { address: dialed } if dialed == address);
+        while !std::iter::from_fn(|| effects.poll_output()).any(is_redial) {
+            effects.now += crate::TICK_INTERVAL;
+            assert!(effects.now < start_time + Duration::from_secs(21));
+            manager.handle_tick(effects);
+        }
+        effects.now.duration_since(start_time).as_secs()
+    });
+    let redial_delays = BTreeSet::from_iter(redial_delays);
+    assert!(redial_delays.len() >= 8, "{redial_delays:?}");
+}
+
+#[test]
 fn thousand_nodes_form_one_mesh_from_three_bootstrap_addresses() {
     let mut network = Network::new(1_000);
     network.run_for(5);
