@@ -291,7 +291,10 @@ impl Node {
                 self.endorsement.handle_message(effects, peer, message)
             }
             Message::Diffusion(message) => self.diffusion.handle_message(effects, peer, message),
-            Message::Votes(message) => self.votes.handle_message(effects, peer, message),
+            Message::Votes(message) => {
+                self.votes
+                    .handle_message(effects, peer, self.peers.get_class(peer), message)
+            }
             Message::Finality(message) => {
                 self.finality
                     .handle_message(effects, peer, message, self.chain.view())

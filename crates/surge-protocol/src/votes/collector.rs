@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use surge_consensus::{Bitmap, Certificate, CertificateError, PoolKeys, Timestamp, Vote};
 
+use super::VoteMessage;
 use super::jobs::SubjectContext;
 use super::peer_set::PeerSet;
-use super::spreading::{SPREAD_PEER_COUNT, SpreadPolicy, get_spread_timeout};
+use super::relay::Relay;
+use super::spreading::{SPREAD_PEER_COUNT, SpreadPolicy, Timeouts};
 use super::tally::Tally;
 use super::trees::Upstreams;
-use super::{MAX_VOTES_PER_MESSAGE, VoteMessage};
-use crate::{Effects, JobId, PeerId, Priority, WireVersion};
+use crate::{Effects, JobId, PeerId, Priority, WireVersion, peers::PeerClass};
 
 /// Minimum time between two requests.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
@@ -45,9 +46,8 @@ pub(super) struct Collector {
     tally: Option<Tally>,
     /// The first certificate from each peer.
     unverified_certificates: BTreeMap<PeerId, Certificate>,
-    upstreams: Upstreams,
-    /// Zero if the node relies on no tree.
-    spread_timeout: Duration,
+    relay: Relay,
+    timeouts: Timeouts,
     /// From this time on, the node polls its peers, which needs no root.
     polling_starts: Timestamp,
     own_vote: Option<OwnVote>,
@@ -69,11 +69,11 @@ impl Collector {
     pub fn new(context: SubjectContext, now: Timestamp, voting_ends: Timestamp) -> Self {
         Self {
             tally: Some(Tally::new(context.committee.clone())),
+            relay: Relay::new(context.subject, context.committee.seats().len()),
             context,
             voting_ends,
             unverified_certificates: BTreeMap::new(),
-            upstreams: Upstreams::default(),
-            spread_timeout: Duration::ZERO,
+            timeouts: Timeouts::default(),
             polling_starts: now,
             own_vote: None,
             has_voted: false,
@@ -109,16 +109,16 @@ impl Collector {
     /// Ends voting at once. Certificates are still requested and accepted.
     pub fn end_voting(&mut self, now: Timestamp) {
         self.voting_ends = self.voting_ends.min(now);
-        (self.upstreams, self.own_vote) = (Upstreams::default(), None);
+        (self.relay.upstreams, self.own_vote) = (Upstreams::default(), None);
     }
 
-    /// Relays votes to `upstreams`. The node polls if that has yielded no certificate two timeouts
-    /// after its own vote, or after `voting_starts` if it has not voted.
+    /// Relays votes to `upstreams`. The timeouts run from the own vote, or from `voting_starts` until
+    /// the pool has voted. Without that time, the node also polls at once.
     pub fn set_upstreams(&mut self, upstreams: Upstreams, voting_starts: Option<Timestamp>) {
-        self.upstreams = upstreams;
+        self.relay.upstreams = upstreams;
         if let Some(time) = voting_starts {
-            self.spread_timeout = get_spread_timeout(self.voting_ends.duration_since(time));
-            self.polling_starts = time + 2 * self.spread_timeout;
+            self.timeouts = Timeouts::new(self.voting_ends.duration_since(time));
+            self.polling_starts = time + self.timeouts.polling;
         }
     }
 
@@ -133,15 +133,15 @@ impl Collector {
         let Some(tally) = &mut self.tally else { return };
         let now = effects.now;
         tally.add_verified(vote);
-        tally.route_votes(&[vote], None);
-        self.polling_starts = now + 2 * self.spread_timeout;
+        self.relay.add_to_every_tree(&[vote]);
+        self.polling_starts = now + self.timeouts.polling;
         self.own_vote = Some(OwnVote {
             vote,
-            spread_time: Some(now + self.spread_timeout),
+            spread_time: Some(now + self.timeouts.spreading),
             recipients: Vec::new(),
         });
-        self.relay_votes(effects);
-        if self.spread_timeout.is_zero() || policy.is_eager(now) {
+        self.relay_votes(effects, peers);
+        if self.timeouts.spreading.is_zero() || policy.is_eager(now) {
             self.spread_own_vote(effects, peers);
         }
         self.shorten_request_interval(now);
@@ -153,40 +153,57 @@ impl Collector {
         (self.own_vote.as_ref()).is_some_and(|own_vote| own_vote.spread_time.is_some())
     }
 
-    /// Queues `votes` for verification, and then for the tree at `tree_index`, or for every tree.
-    /// The latter are spread votes, which arrive singly from every peer. They wait for the next
-    /// batch or tick, because each batch costs a pairing.
+    /// Verifies `votes`, and then relays them along the tree at `tree_index`.
     pub fn add_routed_votes(
         &mut self,
         effects: &mut Effects,
+        peers: &PeerSet,
         peer: PeerId,
         votes: &[Vote],
-        tree_index: Option<u8>,
+        tree_index: u8,
     ) {
-        let Some(tally) = &mut self.tally else { return };
-        tally.add_unverified(peer, votes);
-        tally.route_votes(votes, tree_index);
-        self.shorten_request_interval(effects.now);
-        if tree_index.is_some() {
-            self.relay_votes(effects);
-            self.start_vote_verification(effects);
-        }
+        self.queue_votes(effects.now, peer, votes);
+        self.relay.add_to_tree(tree_index, votes);
+        self.relay_votes(effects, peers);
+        self.start_vote_verification(effects);
+    }
+
+    /// Spread votes arrive singly from every peer. They wait for the next batch or tick, because
+    /// each batch costs a pairing.
+    pub fn add_spread_votes(
+        &mut self,
+        now: Timestamp,
+        peer: PeerId,
+        class: PeerClass,
+        votes: &[Vote],
+    ) {
+        self.queue_votes(now, peer, votes);
+        (self.relay).add_spread_votes(peer, class == PeerClass::OwnProducer, votes);
     }
 
     /// Adds the reply to the outstanding request, or else votes from a peer with one tree.
-    pub fn add_reply(&mut self, effects: &mut Effects, peer: PeerId, votes: &[Vote]) {
+    pub fn add_reply(
+        &mut self,
+        effects: &mut Effects,
+        peers: &PeerSet,
+        peer: PeerId,
+        votes: &[Vote],
+    ) {
         let is_reply = (self.awaited_reply)
             .take_if(|(awaited_peer, _)| *awaited_peer == peer)
             .is_some();
-        let Some(tally) = self.tally.as_mut().filter(|_| !votes.is_empty()) else {
-            return;
-        };
-        if !is_reply && effects.get_peer_version(peer) < WireVersion::V6 {
-            return self.add_routed_votes(effects, peer, votes, Some(0));
+        if !is_reply && effects.get_peer_version(peer) == WireVersion::V5 {
+            return self.add_routed_votes(effects, peers, peer, votes, 0);
         }
-        tally.add_unverified(peer, votes);
-        self.shorten_request_interval(effects.now);
+        self.queue_votes(effects.now, peer, votes);
         self.start_vote_verification(effects);
+    }
+
+    fn queue_votes(&mut self, now: Timestamp, peer: PeerId, votes: &[Vote]) {
+        if let Some(tally) = self.tally.as_mut().filter(|_| !votes.is_empty()) {
+            tally.add_unverified(peer, votes);
+            self.shorten_request_interval(now);
+        }
     }
 
     pub fn serve_votes(
@@ -208,6 +225,7 @@ impl Collector {
     pub fn finish_vote_verification(
         &mut self,
         effects: &mut Effects,
+        peers: &PeerSet,
         results: Vec<(PeerId, Result<Vec<Vote>, CertificateError>)>,
     ) {
         self.vote_job = None;
@@ -218,7 +236,7 @@ impl Collector {
                 Err(_) => tally.reset_received_seats(),
             }
         }
-        self.relay_votes(effects);
+        self.relay_votes(effects, peers);
         self.start_certification(effects);
         self.start_vote_verification(effects);
     }
@@ -280,9 +298,7 @@ impl Collector {
 
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.unverified_certificates.remove(&peer);
-        for upstream in &mut self.upstreams {
-            upstream.take_if(|upstream| *upstream == peer);
-        }
+        self.relay.remove_peer(peer);
         self.awaited_reply
             .take_if(|(awaited_peer, _)| *awaited_peer == peer);
         if let Some(tally) = &mut self.tally {
@@ -300,7 +316,7 @@ impl Collector {
         subject_count: usize,
     ) {
         let now = effects.now;
-        self.relay_votes(effects);
+        self.relay_votes(effects, peers);
         self.start_vote_verification(effects);
         let spread_time = (self.own_vote.as_ref()).and_then(|own_vote| own_vote.spread_time);
         if spread_time.is_some_and(|time| time <= now) {
@@ -330,24 +346,9 @@ impl Collector {
         self.send_request(effects, peers);
     }
 
-    /// Sends the verified votes of each tree to its upstream.
-    fn relay_votes(&mut self, effects: &mut Effects) {
-        let Some(tally) = &mut self.tally else { return };
-        let subject = self.context.subject;
-        for (upstream, tree_index) in self.upstreams.into_iter().zip(0..) {
-            let Some(peer) = upstream else { continue };
-            for chunk in tally.take_routed(tree_index).chunks(MAX_VOTES_PER_MESSAGE) {
-                let votes = chunk.to_vec();
-                let message = match effects.get_peer_version(peer) {
-                    WireVersion::V5 => VoteMessage::Votes { subject, votes },
-                    _ => VoteMessage::RoutedVotes {
-                        subject,
-                        votes,
-                        tree_index: Some(tree_index),
-                    },
-                };
-                effects.send(peer, Priority::Vote, message);
-            }
+    fn relay_votes(&mut self, effects: &mut Effects, peers: &PeerSet) {
+        if let Some(tally) = &self.tally {
+            self.relay.send_votes(effects, peers, tally);
         }
     }
 

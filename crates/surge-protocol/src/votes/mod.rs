@@ -18,6 +18,7 @@ mod jobs;
 mod message;
 mod metrics;
 mod peer_set;
+mod relay;
 mod spreading;
 mod tally;
 mod trees;
@@ -38,7 +39,9 @@ pub use jobs::VoteJobResult;
 pub use message::{MAX_VOTES_PER_MESSAGE, VoteMessage};
 pub use trees::{Flood, TREE_COUNT};
 
-use crate::{Effects, PeerId, PeerInfo, Priority, Record, SignedKind, WriteTicket};
+use crate::{
+    Effects, PeerId, PeerInfo, Priority, Record, SignedKind, WriteTicket, peers::PeerClass,
+};
 use collector::Collector;
 use jobs::{Outcome, SubjectContext};
 use peer_set::PeerSet;
@@ -293,7 +296,13 @@ impl VotePool {
     }
 
     /// Processes a message from a mesh peer.
-    pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: VoteMessage) {
+    pub fn handle_message(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        class: PeerClass,
+        message: VoteMessage,
+    ) {
         if !self.peers.contains(peer) {
             return;
         }
@@ -317,16 +326,21 @@ impl VotePool {
             }
             (_, None) => {}
             (VoteMessage::OwnVote { vote, .. }, Some(collector)) => {
-                collector.add_routed_votes(effects, peer, &[vote], None)
+                collector.add_spread_votes(effects.now, peer, class, &[vote])
             }
             (
                 VoteMessage::RoutedVotes {
                     votes, tree_index, ..
                 },
                 Some(collector),
-            ) => collector.add_routed_votes(effects, peer, &votes, tree_index),
+            ) => match tree_index {
+                Some(index) => {
+                    collector.add_routed_votes(effects, &self.peers, peer, &votes, index)
+                }
+                None => collector.add_spread_votes(effects.now, peer, class, &votes),
+            },
             (VoteMessage::Votes { votes, .. }, Some(collector)) => {
-                collector.add_reply(effects, peer, &votes)
+                collector.add_reply(effects, &self.peers, peer, &votes)
             }
             (VoteMessage::Certificate { certificate, .. }, Some(collector)) => {
                 collector.add_certificate(effects, peer, certificate)
@@ -349,7 +363,7 @@ impl VotePool {
                     }
                 }
                 if let Some(collector) = self.collectors.get_mut(&subject) {
-                    collector.finish_vote_verification(effects, results);
+                    collector.finish_vote_verification(effects, &self.peers, results);
                 }
             }
             Outcome::ValidCertificate {

@@ -14,15 +14,30 @@ pub(super) const SPREAD_PEER_COUNT: usize = 6;
 /// an early voter over the quorum.
 const MAX_SPREAD_TIMEOUT: Duration = Duration::from_millis(750);
 
+/// Once votes are spread, a late certificate mostly means late voters, whom polling cannot speed up.
+const MAX_POLLING_TIMEOUT: Duration = Duration::from_millis(2_250);
+
 /// After this many consecutive timeouts, votes are spread at once for [`EAGER_PERIOD`].
 const MAX_TIMEOUT_COUNT: u32 = 3;
 
 /// A certificate does not show whether spreading was needed, so the node then tries without.
 const EAGER_PERIOD: Duration = Duration::from_secs(60);
 
-/// Returns the time from a vote until it is spread, which leaves two thirds of `voting_period`.
-pub(super) fn get_spread_timeout(voting_period: Duration) -> Duration {
-    MAX_SPREAD_TIMEOUT.min(voting_period / 3)
+/// The times from a vote until its node takes the next steps. Zero if the node relies on no tree.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Timeouts {
+    pub spreading: Duration,
+    pub polling: Duration,
+}
+
+impl Timeouts {
+    /// Leaves each step at least a third of `voting_period`.
+    pub fn new(voting_period: Duration) -> Self {
+        Self {
+            spreading: MAX_SPREAD_TIMEOUT.min(voting_period / 3),
+            polling: MAX_POLLING_TIMEOUT.min(voting_period * 2 / 3),
+        }
+    }
 }
 
 /// Remembers whether the trees alone have recently failed to certify this pool's votes.

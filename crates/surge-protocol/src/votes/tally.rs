@@ -6,15 +6,8 @@ use std::sync::Arc;
 use surge_consensus::{Bitmap, Committee, SeatIndex, Vote};
 use surge_ledger::Coin;
 
-use super::{MAX_VOTES_PER_MESSAGE, TREE_COUNT};
+use super::MAX_VOTES_PER_MESSAGE;
 use crate::PeerId;
-
-/// The votes that travel along one tree through this node. Each is relayed once.
-#[derive(Debug)]
-struct TreeQueue {
-    added_seats: Bitmap,
-    unsent_seats: Vec<SeatIndex>,
-}
 
 /// Holds one verified vote per seat, and as many unverified votes per peer as there are seats.
 #[derive(Debug)]
@@ -27,7 +20,6 @@ pub(super) struct Tally {
     received_seats: Bitmap,
     unverified_votes: BTreeMap<PeerId, Vec<Vote>>,
     served_seats: BTreeMap<PeerId, Bitmap>,
-    tree_queues: [TreeQueue; TREE_COUNT],
 }
 
 impl Tally {
@@ -41,10 +33,6 @@ impl Tally {
             received_seats: Bitmap::new(seat_count),
             unverified_votes: BTreeMap::new(),
             served_seats: BTreeMap::new(),
-            tree_queues: std::array::from_fn(|_| TreeQueue {
-                added_seats: Bitmap::new(seat_count),
-                unsent_seats: Vec::new(),
-            }),
         }
     }
 
@@ -96,29 +84,8 @@ impl Tally {
         votes_by_peer
     }
 
-    /// Queues the seats of `votes` for the tree at `tree_index`, or for every tree.
-    pub fn route_votes(&mut self, votes: &[Vote], tree_index: Option<u8>) {
-        for (queue, index) in self.tree_queues.iter_mut().zip(0..) {
-            if tree_index.is_some_and(|tree_index| tree_index != index) {
-                continue;
-            }
-            for vote in votes {
-                let seat = vote.seat.into();
-                if seat < queue.added_seats.len() && !queue.added_seats.contains(seat) {
-                    queue.added_seats.set(seat);
-                    queue.unsent_seats.push(vote.seat);
-                }
-            }
-        }
-    }
-
-    /// Removes the seats with a verified vote from the queue of a tree, and returns those votes.
-    pub fn take_routed(&mut self, tree_index: u8) -> Vec<Vote> {
-        let unsent_seats = &mut self.tree_queues[usize::from(tree_index)].unsent_seats;
-        unsent_seats
-            .extract_if(.., |seat| self.verified_seats.contains((*seat).into()))
-            .map(|seat| self.verified_votes[&seat])
-            .collect()
+    pub fn get_verified(&self, seat: SeatIndex) -> Option<Vote> {
+        self.verified_votes.get(&seat).copied()
     }
 
     pub fn add_verified(&mut self, vote: Vote) {

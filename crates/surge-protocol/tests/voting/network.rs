@@ -13,6 +13,7 @@ use surge_consensus::{
 };
 use surge_crypto::{Hash32, codec};
 use surge_protocol::finality::Finality;
+use surge_protocol::peers::PeerClass;
 use surge_protocol::testing::{self, EventQueue, MemoryStore, TICK};
 use surge_protocol::votes::{VoteCache, VoteEvent, VotePool};
 use surge_protocol::{
@@ -37,6 +38,8 @@ pub struct TestNode {
     pub partition: usize,
     /// Whether the node drops every vote that it receives.
     pub is_withholding: bool,
+    /// The peer whose relay this node is.
+    pub producer: Option<PeerId>,
     pub banned_peers: BTreeSet<usize>,
     pub sent_bytes: usize,
     pub job_cost: Duration,
@@ -73,6 +76,7 @@ impl TestNode {
             finality,
             view,
             is_withholding,
+            producer,
             ..
         } = self;
         match event {
@@ -84,7 +88,13 @@ impl TestNode {
             Event::Message {
                 peer,
                 message: Message::Votes(message),
-            } => votes.handle_message(effects, peer, message),
+            } => {
+                let class = match *producer == Some(peer) {
+                    true => PeerClass::OwnProducer,
+                    false => PeerClass::Staked,
+                };
+                votes.handle_message(effects, peer, class, message)
+            }
             Event::Message {
                 peer,
                 message: Message::Finality(message),
@@ -159,6 +169,7 @@ impl Network {
             keys,
             store: MemoryStore::default(),
             partition: 0,
+            producer: None,
             is_withholding: false,
             banned_peers: BTreeSet::new(),
             sent_bytes: 0,

@@ -203,7 +203,7 @@ fn exact_quorum_certifies_while_all_other_pools_are_silent() {
 }
 
 #[test]
-fn polling_certifies_when_every_route_ends_at_a_silent_peer() {
+fn spreading_certifies_when_every_route_ends_at_a_silent_peer() {
     let mut network = create_mesh(8);
     network.nodes[0].partition = 1;
     let flood = Flood {
@@ -224,6 +224,23 @@ fn polling_certifies_when_every_route_ends_at_a_silent_peer() {
     assert_eq!(count_certified(&network.nodes), 7);
 }
 
+#[test]
+fn polling_certifies_after_its_timeout_when_no_vote_is_relayed() {
+    let mut network = create_mesh(40);
+    let flood = Flood {
+        source: None,
+        parent_hash: BlockHash::default(),
+    };
+    for node in &mut network.nodes {
+        node.votes.set_route(&SUBJECT, flood, network.now);
+    }
+    cast_votes(&mut network.nodes);
+    network.run_for(2 * SECOND);
+    assert_eq!(count_certified(&network.nodes), 0);
+    network.run_for(2 * SECOND);
+    assert_eq!(count_certified(&network.nodes), 40);
+}
+
 /// The withholders include two of the three roots.
 #[test]
 fn a_withholding_fifth_soon_causes_no_timeout_and_less_than_twice_the_bytes() {
@@ -234,7 +251,7 @@ fn a_withholding_fifth_soon_causes_no_timeout_and_less_than_twice_the_bytes() {
     for node in &mut network.nodes[1..=20] {
         node.is_withholding = true;
     }
-    // Votes are spread after a timeout until that has happened three times, and polled after 1.5 s.
+    // Votes are spread after a timeout until that has happened three times.
     for _ in 0..3 {
         let cost = certify_subject(&mut network, parent_hash);
         assert!(cost.latency < SECOND * 3 / 2, "{cost:?}");
@@ -374,6 +391,75 @@ fn certificate_requests_do_not_grow_with_the_number_of_subjects_without_votes() 
         many_bytes < 2 * few_bytes,
         "{many_bytes} B against {few_bytes} B"
     );
+}
+
+/// Returns a star in which node 0 relays the first tree to node 1, and has sent nothing.
+fn create_relay(pool_count: usize) -> Network {
+    let mut network = create_network(pool_count);
+    (1..10).for_each(|index| network.connect_nodes(0, index));
+    open_subject(&mut network, [0]);
+    let flood = Flood {
+        source: Some(PeerId(1)),
+        parent_hash: BlockHash::default(),
+    };
+    (network.nodes[0].votes).set_route(&SUBJECT, flood, network.now);
+    network
+}
+
+fn route_votes(network: &mut Network, sender: usize, votes: Vec<Vote>, tree_index: Option<u8>) {
+    let message = VoteMessage::RoutedVotes {
+        subject: SUBJECT,
+        votes,
+        tree_index,
+    };
+    network.inject_message(sender, 0, message);
+}
+
+/// Returns the number of votes that the peers of node 0 have received after half a second.
+fn count_relayed_votes(network: &mut Network) -> u64 {
+    network.run_for(SECOND / 2);
+    let peers = network.nodes[1..].iter();
+    peers
+        .map(|node| node.get_metric("votes_received_total"))
+        .sum()
+}
+
+#[test]
+fn only_valid_votes_of_a_tree_are_relayed_along_it_and_each_once() {
+    let mut network = create_relay(10);
+    let [first, second, third] = [2, 3, 4].map(|index| sign_vote(&network, index, SUBJECT));
+    let forged_vote = Vote {
+        signature: first.signature,
+        ..third
+    };
+    route_votes(&mut network, 4, vec![forged_vote], Some(0));
+    route_votes(&mut network, 2, vec![first], Some(0));
+    route_votes(&mut network, 3, vec![first], Some(0));
+    route_votes(&mut network, 3, vec![second], Some(1));
+    route_votes(&mut network, 3, vec![second], Some(u8::MAX));
+    assert_eq!(count_relayed_votes(&mut network), 1);
+    assert_eq!(network.nodes[0].banned_peers, [4].into());
+}
+
+#[test]
+fn a_peer_spreads_at_most_eight_votes() {
+    let mut network = create_relay(40);
+    for index in 0..20 {
+        let vote = sign_vote(&network, index, SUBJECT);
+        route_votes(&mut network, 2, vec![vote], None);
+    }
+    assert_eq!(count_relayed_votes(&mut network), 8);
+}
+
+#[test]
+fn a_relay_spreads_the_vote_of_its_producer() {
+    for (producer, expected_count) in [(None, 1), (Some(PeerId(2)), 1 + 6)] {
+        let mut network = create_relay(10);
+        network.nodes[0].producer = producer;
+        let (subject, vote) = (SUBJECT, sign_vote(&network, 2, SUBJECT));
+        network.inject_message(2, 0, VoteMessage::OwnVote { subject, vote });
+        assert_eq!(count_relayed_votes(&mut network), expected_count);
+    }
 }
 
 #[test]
