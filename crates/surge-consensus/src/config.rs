@@ -167,7 +167,7 @@ impl ChainConfig {
         slot.saturating_add(margin_slots.min(window_slots))
     }
 
-    /// Returns whether a pool votes 2Δ after it received an announcement whose anchor has
+    /// Returns whether the equivocation wait starts at the receipt of an announcement whose anchor has
     /// `parameters`. A chain whose Δ exceeds L_hdr keeps CIP-164's wait, which is then as short.
     pub fn is_wait_from_receipt(&self, parameters: &Parameters) -> bool {
         self.chain_rule == ChainRule::Pipelined
@@ -178,6 +178,7 @@ impl ChainConfig {
     /// Returns the least age at which a pool votes for an announcement whose anchor has `parameters`.
     pub fn get_min_vote_age_ms(&self, parameters: &Parameters) -> u64 {
         match self.is_wait_from_receipt(parameters) {
+            true if parameters.rules().has_short_wait => self.get_delta_ms(parameters),
             true => self.get_delta_ms(parameters).saturating_mul(2),
             false => self.get_timing(parameters).get_equivocation_wait_ms(),
         }
@@ -244,7 +245,8 @@ impl ChainConfig {
         Hash32::digest_parts(domain, &[self.get_era_id_at(slot).as_ref(), content])
     }
 
-    fn get_delta_ms(&self, parameters: &Parameters) -> u64 {
+    /// Returns Δ in an epoch that has `parameters`.
+    pub fn get_delta_ms(&self, parameters: &Parameters) -> u64 {
         (self.get_timing(parameters).delta_slots).saturating_mul(self.consensus.slot_length_ms)
     }
 

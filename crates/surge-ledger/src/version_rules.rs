@@ -63,6 +63,8 @@ pub struct Rules {
     /// Plutus V1 scripts run, and may be witnesses. Otherwise an EB is invalid if one of its bundles
     /// has such a witness, even in a transaction that it does not select.
     pub has_plutus_v1: bool,
+    /// The equivocation wait from the receipt and the least age of a commit are Δ, not 2Δ.
+    pub has_short_wait: bool,
 }
 
 impl Rules {
@@ -96,6 +98,7 @@ impl Rules {
             has_hashed_positions: version >= ProtocolVersion::V5,
             has_growing_committee: version >= ProtocolVersion::V5,
             has_plutus_v1: version >= ProtocolVersion::V5,
+            has_short_wait: version >= ProtocolVersion::V5,
         }
     }
 

@@ -11,9 +11,9 @@ use surge_consensus::{ChainConfig, EpochContext, Timestamp};
 pub(super) enum WaitRule {
     /// CIP-164's rule: this long from the announcement's slot.
     FromSlot(Duration),
-    /// 2 × `delta` from the receipt of the announcement. Two probes must also show that `delta`
+    /// `min_age` from the receipt of the announcement. Two probes must also show that `delta`
     /// passed between its relay and the arrival of the last message that the node has processed.
-    FromReceipt { delta: Duration },
+    FromReceipt { delta: Duration, min_age: Duration },
 }
 
 impl WaitRule {
@@ -23,7 +23,10 @@ impl WaitRule {
         let parameters = &context.parameters;
         let wait = Duration::from_millis(config.get_min_vote_age_ms(parameters));
         match config.is_wait_from_receipt(parameters) && context.committee.seats().len() > 1 {
-            true => Self::FromReceipt { delta: wait / 2 },
+            true => Self::FromReceipt {
+                delta: Duration::from_millis(config.get_delta_ms(parameters)),
+                min_age: wait,
+            },
             false => Self::FromSlot(wait),
         }
     }
@@ -31,8 +34,7 @@ impl WaitRule {
     /// Returns the age of an announcement before which no honest pool votes.
     pub fn get_min_age(self) -> Duration {
         match self {
-            Self::FromSlot(wait) => wait,
-            Self::FromReceipt { delta } => 2 * delta,
+            Self::FromSlot(min_age) | Self::FromReceipt { min_age, .. } => min_age,
         }
     }
 
@@ -40,7 +42,8 @@ impl WaitRule {
     pub fn get_max_age(self) -> Duration {
         match self {
             Self::FromSlot(wait) => wait,
-            Self::FromReceipt { delta } => 3 * delta,
+            // The flood, the wait, and the two probes.
+            Self::FromReceipt { delta, .. } => 3 * delta,
         }
     }
 }
@@ -78,10 +81,10 @@ impl EquivocationWait {
     pub fn new(rule: WaitRule, slot_start: Timestamp, receipt_time: Timestamp) -> Self {
         match rule {
             WaitRule::FromSlot(wait) => Self::Until(slot_start + wait),
-            WaitRule::FromReceipt { delta } => Self::Relaying {
+            WaitRule::FromReceipt { delta, min_age } => Self::Relaying {
                 receipt_time,
                 delta,
-                end_time: receipt_time.max(slot_start) + rule.get_min_age(),
+                end_time: receipt_time.max(slot_start) + min_age,
             },
         }
     }

@@ -55,6 +55,10 @@ fn list_follow_ups(harness: &Harness, receiver: PeerId) -> Vec<AnnouncementId> {
 #[test]
 fn valid_eb_earns_one_vote_after_the_equivocation_wait() {
     for (chain_rule, version, slot_length_ms, arrival_ms, expected_age_ms) in [
+        // The second probe follows the wait by one tick, and the vote follows its reply by another.
+        (ChainRule::Pipelined, ProtocolVersion::V5, 125, 0, 700),
+        (ChainRule::Pipelined, ProtocolVersion::V5, 125, 1_000, 1_700),
+        (ChainRule::Pipelined, ProtocolVersion::V5, 250, 0, 3_000),
         (ChainRule::Pipelined, ProtocolVersion::V4, 125, 0, 1_250),
         (ChainRule::Pipelined, ProtocolVersion::V4, 125, 1_000, 2_250),
         (ChainRule::Pipelined, ProtocolVersion::V4, 200, 1_000, 3_000),
@@ -129,7 +133,7 @@ fn wait_for_an_early_follow_up_begins_at_its_slot() {
     harness.run_for_ms(5_000);
     assert_eq!(
         harness.votes,
-        [(id, slot_start + Duration::from_millis(1_250))]
+        [(id, slot_start + Duration::from_millis(625))]
     );
 }
 

@@ -137,7 +137,8 @@ impl VotingModel {
     }
 
     fn from_receipt(delta: Duration, network: Network) -> Self {
-        Self::new(WaitRule::FromReceipt { delta }, delta, network)
+        let min_age = delta;
+        Self::new(WaitRule::FromReceipt { delta, min_age }, delta, network)
     }
 
     fn from_slot(network: Network) -> Self {
