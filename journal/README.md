@@ -27,7 +27,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 |---|---|---|
 | [announcement-and-budget](announcement-and-budget.md) | A block may name an EB that its producer has not validated, and follow-ups continue that branch under a byte budget. | Current |
 | [chain-and-lane](chain-and-lane.md) | Follow-ups may skip an index, and a producer drafts ahead of its slot. | Current; its sync status is superseded by [readiness](readiness.md) |
-| [equivocation-wait](equivocation-wait.md) | A pool votes 2Δ after it received an announcement, once two probes are answered. | Current |
+| [equivocation-wait](equivocation-wait.md) | A pool votes 2Δ after it received an announcement, once two probes are answered. | Version 5 waits Δ: [lane-pipeline](lane-pipeline.md) |
 | [vote-diffusion](vote-diffusion.md) | A pool pushes its own vote, and a node pulls the missing ones from one peer at a time. | Current |
 
 ## Checkpoints and readiness
@@ -52,6 +52,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [recovery-and-price](recovery-and-price.md) | Release follows the lag of certificates, an outage is an explicit state, and prices follow from committed blocks. | Current |
 | [saturation](saturation.md) | A node refuses a load that exceeds the byte budget, although no link is congested. | Superseded by [congestion-control](congestion-control.md) |
 | [sealing](sealing.md) | A bundle waits for a denial of its claim only after a recent denial. | Current |
+| [lane-pipeline](lane-pipeline.md) | Under a gap, the new producer continues its predecessor's EBs. A vote waits Δ, and a manifest follows its announcement's flood. | Current |
 | [urgent-path](urgent-path.md) | EBs leave the highest fees to bodies, which carry them also while their producer awaits an EB. | Current |
 | [selection](selection.md) | Only transactions that still wait after 3 s are examined, and are indexed by the output that they lack. | Current |
 | [transaction-states](transaction-states.md) | One table and one revalidation function decide the state of every transaction. | Current |

@@ -125,6 +125,18 @@ impl Genesis {
         self.parameters.budget_rate_bytes_s = get_default_budget_rate(self.chain_rule, version);
     }
 
+    /// Changes `min_gap_slots`, and the defaults that go with it. With a gap, a tenure is so short
+    /// that a longer follow-up interval would leave it only one or two EBs.
+    pub fn set_min_gap(&mut self, min_gap_slots: u64) {
+        let had_gap = self.get_timing().has_gap();
+        self.consensus.set_min_gap(min_gap_slots);
+        match (had_gap, self.get_timing().has_gap()) {
+            (false, true) => self.lane.follow_up_interval_ms = 250,
+            (true, false) => self.lane.follow_up_interval_ms = 500,
+            _ => {}
+        }
+    }
+
     /// Returns the timing of epoch 0.
     pub fn get_timing(&self) -> Timing {
         let (consensus, lane) = (&self.consensus, &self.lane);

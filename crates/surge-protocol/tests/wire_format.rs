@@ -321,6 +321,7 @@ fn diffusion_messages_and_their_objects_match_the_schema() {
             },
             ChunkMessage::Unavailable,
             ChunkMessage::Outline(Box::new(outline.unwrap())),
+            ChunkMessage::Subscribe,
         ],
         |message| DiffusionMessage::Chunks(ObjectKey::Manifest(manifest.hash()), message).into(),
     );

@@ -283,7 +283,7 @@ fn create_genesis(options: &DevnetOptions, ledger: LedgerGenesis) -> Result<Gene
         ledger,
     );
     if let Some(min_gap_slots) = options.min_gap_slots {
-        genesis.consensus.set_min_gap(min_gap_slots);
+        genesis.set_min_gap(min_gap_slots);
     }
     let mut names = Vec::new();
     for (name, value, field) in list_genesis_options(options, &mut genesis) {

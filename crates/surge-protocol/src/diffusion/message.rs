@@ -101,6 +101,7 @@ impl crate::VersionedMessage for DiffusionMessage {
                 WireVersion::V6
             }
             Self::Snapshot(_) | Self::SubscribeToOrigins(_) => WireVersion::V6,
+            Self::Chunks(_, ChunkMessage::Subscribe) => WireVersion::V6,
             _ => WireVersion::V5,
         }
     }
@@ -159,6 +160,9 @@ pub enum ChunkMessage {
     /// Follows the header of a body. An offer of the chunks that the sender has restored follows it.
     #[n(6)]
     Outline(#[n(0)] Box<BodyOutline>),
+    /// Asks the receiver to push each chunk of a small manifest as soon as it has it. It promises nothing.
+    #[n(7)]
+    Subscribe,
 }
 
 impl DiffusionMessage {

@@ -11,7 +11,7 @@ use super::{
     graph::PendingEb,
     probe::{Probe, create_probe_allowance},
 };
-use crate::{Effects, PeerId, Priority, token_bucket::TokenBucket};
+use crate::{Effects, PeerId, PeerInfo, Priority, token_bucket::TokenBucket};
 
 /// Upper bound on the follow-ups that answer one [`EndorsementMessage::GetAncestry`].
 const MAX_ANCESTRY_COUNT: usize = 8;
@@ -41,6 +41,9 @@ impl crate::VersionedMessage for EndorsementMessage {}
 pub(super) struct PeerState {
     pub connection_time: Timestamp,
     pub probe: Option<Probe>,
+    pub next_probe_time: Timestamp,
+    /// Smoothed over the handshake and the peer's replies to probes.
+    pub round_trip_time: Duration,
     /// Pays for the replies to the peer's probes.
     pub probe_allowance: TokenBucket,
     /// The nonce of the peer's newest probe, until `probe_allowance` permits the reply.
@@ -52,10 +55,12 @@ pub(super) struct PeerState {
 }
 
 impl Endorsement {
-    pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId) {
+    pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
         let state = PeerState {
             connection_time: effects.now,
             probe: None,
+            next_probe_time: effects.now,
+            round_trip_time: info.round_trip_time,
             probe_allowance: create_probe_allowance(),
             unanswered_nonce: None,
             next_serve_time: effects.now,

@@ -14,7 +14,7 @@ use super::{
     voting::VoteState,
     wait::{EquivocationWait, WaitRule},
 };
-use crate::{ChainView, JobId, WriteTicket, limits::EndorsementLimits};
+use crate::{ChainView, JobId, PeerId, WriteTicket, limits::EndorsementLimits};
 
 /// Progress of an EB's validation.
 #[derive(Debug)]
@@ -45,9 +45,13 @@ pub(super) struct PendingEb {
     pub time: Timestamp,
     /// `None` for the announcement in the anchor's header.
     pub follow_up: Option<FollowUp>,
+    /// The peer that sent the announcement first, until the node has asked it for the manifest.
+    pub upstream: Option<PeerId>,
     /// `None` until it arrives, and once the EB's data is no longer demanded.
     pub manifest: Option<Manifest>,
     pub validation: Validation,
+    /// The time from `time` to the end of the first successful validation.
+    pub validation_delay: Option<Duration>,
     /// The job of the newest [`Validation::Running`].
     pub validation_job: JobId,
     /// The EB's data is on disk once this is written. `None` while the node lacks bundles.
@@ -97,6 +101,8 @@ impl PendingEb {
             slot,
             time,
             follow_up,
+            upstream: None,
+            validation_delay: None,
             manifest: None,
             validation: Validation::Waiting,
             validation_job: JobId::default(),
@@ -251,6 +257,8 @@ impl AnnouncementGraph {
             id: header.and_then(|header| header.eb_tip),
             min_cut_index: 1,
         };
+        // The first announcement ends the handover, and may choose its parent as a header does.
+        let mut predecessor = header.and_then(|header| self.find_predecessor_end(header));
         for entry in own {
             let Announcement { index, parent, .. } = entry.announcement;
             let is_whole =
@@ -260,12 +268,34 @@ impl AnnouncementGraph {
             } else if end.accepts_announcement(index, parent)
                 && self.collect_branch(tip, Some(entry.id)).is_ok_and(is_whole)
             {
-                end = LiveEnd {
-                    id: Some(entry.id),
-                    min_cut_index: index.saturating_add(entry.min_cut_distance),
-                };
+                end.id = Some(entry.id);
+                if predecessor.is_none() {
+                    end.min_cut_index = index.saturating_add(entry.min_cut_distance);
+                }
             }
+            predecessor.take_if(|_| end.id == Some(entry.id));
         }
+        end.id = predecessor.or(end.id);
         end
+    }
+
+    /// Under a minimum gap, returns the last EB with which the producer of the parent of `header`
+    /// has extended its `eb_tip` before it could know of that header.
+    fn find_predecessor_end(&self, header: &Header) -> Option<AnnouncementId> {
+        let is_inherited = |entry: &&PendingEb| {
+            entry.announcement.anchor == header.parent_hash
+                && entry.timing.has_gap()
+                && crate::read_setting("HAND", 1) == 1
+                && entry.slot <= header.slot + entry.timing.delta_slots
+        };
+        let mut inherited = Vec::from_iter(self.entries.values().filter(is_inherited));
+        inherited.sort_by_key(|entry| (entry.announcement.index, entry.certificate.is_none()));
+        let end = inherited.into_iter().fold(header.eb_tip, |end, entry| {
+            match entry.announcement.parent == end {
+                true => Some(entry.id),
+                false => end,
+            }
+        });
+        end.filter(|_| end != header.eb_tip)
     }
 }

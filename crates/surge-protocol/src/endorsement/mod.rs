@@ -8,6 +8,7 @@ mod budget;
 mod equivocation;
 mod gossip;
 mod graph;
+mod handover;
 mod metrics;
 mod plan;
 mod probe;
@@ -27,7 +28,7 @@ use std::{
 
 use surge_consensus::{
     Anchor, Announcement, AnnouncementId, Bundle, Certificate, ChainConfig, Committee, EbCommit,
-    Timestamp, ValidatedEb,
+    EbReference, Timestamp, ValidatedEb,
 };
 use surge_ledger::{Coin, PoolId, WriteSetSegment};
 
@@ -65,6 +66,8 @@ pub(crate) enum EndorsementEvent {
         flood: Flood,
         voting_starts: Timestamp,
     },
+    /// The node has begun to fetch an EB whose announcement this peer sent first.
+    ManifestNeeded(PeerId, EbReference),
     /// A validation has finished, whatever its verdict, or was cancelled.
     ValidationEnded,
     SegmentMismatch(WriteSetSegment),
@@ -99,9 +102,6 @@ pub(crate) struct Endorsement {
     reported_branch: Option<Vec<AnnouncementId>>,
     missing_ancestor: Option<AnnouncementId>,
     peers: BTreeMap<PeerId, PeerState>,
-    /// The peer whose reply last advanced an equivocation wait.
-    fastest_peer: Option<PeerId>,
-    next_probe_time: Timestamp,
     next_request_time: Timestamp,
     next_refresh_time: Timestamp,
     is_dirty: bool,
@@ -142,8 +142,6 @@ impl Endorsement {
             reported_branch: None,
             missing_ancestor: None,
             peers: BTreeMap::new(),
-            fastest_peer: None,
-            next_probe_time: Timestamp::default(),
             next_request_time: Timestamp::default(),
             next_refresh_time: Timestamp::default(),
             is_dirty: true,
@@ -348,6 +346,7 @@ impl Endorsement {
             issuer: entry.anchor.header.issuer(),
             eb,
         });
+        entry.upstream = source.filter(|_| arrival_result.is_ok());
         self.verify_replacement(effects, &mut entry);
         self.graph.entries.insert(id, entry);
         if let Err(reason) = arrival_result {

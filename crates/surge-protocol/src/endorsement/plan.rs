@@ -77,25 +77,7 @@ impl Endorsement {
     /// Plans a child of the tip at `slot`.
     pub fn plan_block(&self, now: Timestamp, parameters: &Parameters, slot: Slot) -> BlockPlan {
         let mut branch = self.select_branch(now, slot);
-        let ready = branch.iter().map_while(|entry| {
-            let commit = EbCommit {
-                announcement: entry.announcement.clone(),
-                certificate: entry.certificate.clone()?,
-            };
-            Some((commit, entry.validated()?.clone()))
-        });
-        let (mut commits, validated): (Vec<_>, Vec<_>) = ready.unzip();
-        let announcements = commits.iter().map(|commit| &commit.announcement);
-        commits.truncate(count_committable(
-            &self.config,
-            self.view.tip(),
-            slot,
-            announcements,
-        ));
-        commits.truncate(BlockBody::count_fitting_commits(
-            &commits,
-            parameters.max_body_bytes,
-        ));
+        let commits = self.select_commits(parameters, slot, &branch);
         if self.config.chain_rule == ChainRule::Cip164 {
             branch.truncate(commits.len());
         }
@@ -115,9 +97,45 @@ impl Endorsement {
         BlockPlan {
             eb_tip: (awaited.last().map(|entry| entry.id)).or(self.get_branch_end(&branch)),
             body,
-            announcement: announcement.filter(|_| awaited.is_empty()),
-            commits: commits.into_iter().zip(validated).collect(),
+            announcement: announcement
+                .filter(|_| awaited.is_empty() && !self.is_tip_announcing(now, slot)),
+            commits,
         }
+    }
+
+    /// Returns how many EBs a child of the tip at `slot` would commit.
+    pub fn count_commits(&self, now: Timestamp, slot: Slot) -> usize {
+        let parameters = self.view.tip().praos.get_parameters(&self.config, slot);
+        let branch = self.select_branch(now, slot);
+        self.select_commits(parameters, slot, &branch).len()
+    }
+
+    fn select_commits(
+        &self,
+        parameters: &Parameters,
+        slot: Slot,
+        branch: &[&PendingEb],
+    ) -> Vec<(EbCommit, Arc<ValidatedEb>)> {
+        let ready = branch.iter().map_while(|entry| {
+            let commit = EbCommit {
+                announcement: entry.announcement.clone(),
+                certificate: entry.certificate.clone()?,
+            };
+            Some((commit, entry.validated()?.clone()))
+        });
+        let (mut commits, validated): (Vec<_>, Vec<_>) = ready.unzip();
+        let announcements = commits.iter().map(|commit| &commit.announcement);
+        commits.truncate(count_committable(
+            &self.config,
+            self.view.tip(),
+            slot,
+            announcements,
+        ));
+        commits.truncate(BlockBody::count_fitting_commits(
+            &commits,
+            parameters.max_body_bytes,
+        ));
+        commits.into_iter().zip(validated).collect()
     }
 
     /// Plans a follow-up of the tip at `slot`. Returns `None` if none is due, or if its parent is
@@ -131,7 +149,8 @@ impl Endorsement {
     ) -> Option<AnnouncementPlan> {
         let branch = self.select_branch(now, slot);
         let live_end = self.graph.find_live_end(self.view.tip());
-        if !self.collect_unvalidated(now, slot, &branch).is_empty()
+        if self.is_handover_open(now, slot)
+            || !self.collect_unvalidated(now, slot, &branch).is_empty()
             || !live_end.accepts_announcement(index, self.get_branch_end(&branch))
         {
             return None;
@@ -165,6 +184,7 @@ impl Endorsement {
                 && branch.iter().any(|entry| entry.certificate.is_some());
         let is_replaceable = |entry: &PendingEb| {
             self.validation_window.is_none()
+                && !(entry.timing.has_gap() && crate::read_setting("HAND", 1) == 1)
                 && slot < entry.slot + self.config.get_follow_up_slots(parameters)
         };
         let unvalidated = self.collect_unvalidated(now, slot, &branch);
@@ -194,7 +214,10 @@ impl Endorsement {
         .map_while(|id| self.graph.entries.get(id))
         .take_while(|entry| {
             let is_expected = match self.validation_window {
-                None => !entry.is_speculative && now < entry.time + self.limits.validation_timeout,
+                None => {
+                    !entry.is_speculative
+                        && now < entry.time + self.compute_validation_timeout(now, entry)
+                }
                 Some(_) => now < entry.time + 2 * self.limits.validation_timeout,
             };
             entry.slot <= slot && is_expected && self.may_reach_quorum(now, entry)
@@ -202,7 +225,7 @@ impl Endorsement {
         .collect()
     }
 
-    fn may_reach_quorum(&self, now: Timestamp, entry: &PendingEb) -> bool {
+    pub(super) fn may_reach_quorum(&self, now: Timestamp, entry: &PendingEb) -> bool {
         self.live_branch.contains(&entry.id)
             && !entry.has_missed_quorum(now)
             && !entry.vote.predicts_failure()

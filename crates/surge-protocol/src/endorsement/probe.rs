@@ -2,20 +2,26 @@
 
 use std::time::Duration;
 
-use rand::{Rng, seq::IteratorRandom};
+use rand::Rng;
 use surge_consensus::Timestamp;
 
 use super::{
-    Endorsement, EndorsementMessage, gossip::PeerState, voting::VoteState, wait::RoundTrip,
+    Endorsement, EndorsementMessage,
+    gossip::PeerState,
+    voting::VoteState,
+    wait::{EquivocationWait, RoundTrip},
 };
 use crate::{Effects, PeerId, Priority, token_bucket::TokenBucket};
 
 /// After this long without a reply, a further peer gets a probe.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Returns twice the rate at which a correct peer can send probes, because it never repeats one.
+/// Least time between two probes to one peer.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Returns the rate at which a correct peer can send probes, with a burst of one second.
 pub(super) fn create_probe_allowance() -> TokenBucket {
-    let probes_per_s = 2 * 1_000 / RETRY_INTERVAL.as_millis() as u64;
+    let probes_per_s = 1_000 / MIN_PROBE_INTERVAL.as_millis() as u64;
     TokenBucket::new(probes_per_s, probes_per_s)
 }
 
@@ -38,34 +44,34 @@ impl PeerState {
 }
 
 impl Endorsement {
-    /// Probes the peer that was the first to reply last time, or else a random one.
+    /// Probes the nearest idle peer, if a wait needs a probe and no recent one serves it.
     pub(super) fn send_probe(&mut self, effects: &mut Effects) {
         let now = effects.now;
-        if now < self.next_probe_time {
-            return;
-        }
+        let is_served = |wait: &EquivocationWait| {
+            self.peers.values().any(|state| {
+                state.probe.is_some_and(|Probe { send_time, .. }| {
+                    now < send_time + RETRY_INTERVAL
+                        && wait.needs_probe(state.connection_time, send_time)
+                })
+            })
+        };
         let waits: Vec<_> = (self.graph.entries.values())
             .filter(|entry| entry.vote == VoteState::Undecided)
             .map(|entry| entry.wait)
+            .filter(|wait| !is_served(wait))
             .collect();
-        let candidates: Vec<_> = (self.peers.iter())
-            .filter(|(_, state)| {
-                state.probe.is_none()
-                    && (waits.iter()).any(|wait| wait.needs_probe(state.connection_time, now))
-            })
-            .map(|(&peer, _)| peer)
-            .collect();
-        let peer = (self.fastest_peer.filter(|peer| candidates.contains(peer)))
-            .or_else(|| candidates.into_iter().choose(&mut effects.rng));
-        if let Some(peer) = peer
-            && let Some(state) = self.peers.get_mut(&peer)
-        {
+        let candidates = self.peers.iter_mut().filter(|(_, state)| {
+            state.probe.is_none()
+                && state.next_probe_time <= now
+                && (waits.iter()).any(|wait| wait.needs_probe(state.connection_time, now))
+        });
+        if let Some((&peer, state)) = candidates.min_by_key(|(_, state)| state.round_trip_time) {
             let nonce = effects.rng.random();
             state.probe = Some(Probe {
                 nonce,
                 send_time: now,
             });
-            self.next_probe_time = now + RETRY_INTERVAL;
+            state.next_probe_time = now + MIN_PROBE_INTERVAL;
             effects.send(peer, Priority::Control, EndorsementMessage::Probe(nonce));
         }
     }
@@ -92,16 +98,14 @@ impl Endorsement {
         else {
             return;
         };
+        state.round_trip_time = (state.round_trip_time + now.duration_since(send_time)) / 2;
         let round_trip = RoundTrip {
             connection_time: state.connection_time,
             send_time,
             reply_time: now,
         };
         for entry in self.graph.entries.values_mut() {
-            if entry.wait.needs_probe(state.connection_time, send_time) {
-                entry.wait.record_round_trip(round_trip);
-                self.fastest_peer = Some(peer);
-            }
+            entry.wait.record_round_trip(round_trip);
         }
     }
 }

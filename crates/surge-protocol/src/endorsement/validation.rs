@@ -126,6 +126,11 @@ impl Endorsement {
             let eb = &entry.announcement.proposal.eb;
             entry.is_speculative = diffusion.is_speculative(effects, eb);
             entry.manifest = diffusion.get_manifest(eb).cloned();
+            if self.live_branch.contains(&entry.id)
+                && let Some(peer) = entry.upstream.take()
+            {
+                (self.events).push_back(EndorsementEvent::ManifestNeeded(peer, *eb));
+            }
         }
         demand.sort_by_key(|item| (item.priority, item.slot));
         demand
@@ -175,6 +180,7 @@ impl Endorsement {
             (Ok(eb), Validation::Running { data, view }) => {
                 let transaction_count = eb.diff.transaction_ids().len();
                 entry.validation = Validation::Valid(eb);
+                (entry.validation_delay).get_or_insert(effects.now.duration_since(entry.time));
                 // Blocks that were confirmed while the job ran appear only in the older view.
                 entry.conflicting_block = find_conflicting_block(entry, &view);
                 update_conflict(entry, &self.view);

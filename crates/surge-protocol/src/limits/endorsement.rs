@@ -24,6 +24,8 @@ pub struct EndorsementLimits {
     pub retry_spacing: Duration,
     /// Age up to which a producer waits for the data of an EB instead of bypassing it.
     pub validation_timeout: Duration,
+    /// Under a minimum gap, the least time from a block's slot to the draft of its first follow-up.
+    pub handover_delay: Duration,
     /// A node lags if it has not validated a certified EB of this age.
     pub lagging_age: Duration,
     /// How long votes may take to reach the announcer, and its certificate to come back.
@@ -72,6 +74,7 @@ impl EndorsementLimits {
             polling_spacing: announcement_spacing.max(header_diffusion * 3 / 5),
             retry_spacing: announcement_spacing.max(vote_deadline / 5),
             validation_timeout: equivocation_wait + header_diffusion,
+            handover_delay: base.delta * crate::read_setting("FIRST", 3) as u32 / 5,
             lagging_age: vote_deadline + equivocation_wait,
             aggregation_timeout: header_diffusion * 3 / 4,
             max_unseen_bytes: match config.is_execution_deferred(parameters) {

@@ -126,7 +126,7 @@ impl Node {
                 self.finality.add_peer(effects, peer);
                 self.chain.add_peer(effects, peer);
                 self.sync.add_peer(effects, peer, &info);
-                self.endorsement.add_peer(effects, peer);
+                self.endorsement.add_peer(effects, peer, &info);
                 self.diffusion.add_peer(effects, peer, &info);
                 self.diffusion
                     .update_peer_classes(|peer| self.peers.get_class(peer));
@@ -235,6 +235,9 @@ impl Node {
             }
             EndorsementEvent::Equivocated(id) => {
                 (self.votes).end_voting(effects.now, &VoteSubject::EndorserBlock(id))
+            }
+            EndorsementEvent::ManifestNeeded(peer, eb) => {
+                self.diffusion.subscribe_to_manifest(effects, peer, &eb)
             }
             EndorsementEvent::ValidationEnded => self.chain.handle_data_progress(),
             EndorsementEvent::SegmentMismatch(segment) => {

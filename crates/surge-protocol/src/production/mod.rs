@@ -69,8 +69,8 @@ pub(crate) struct Producer {
     config: Arc<ChainConfig>,
     /// Every slot up to this one has been considered, or began before the node started.
     checked_slot: Slot,
-    /// The same for follow-ups, which may be signed early.
-    checked_follow_up_slot: Slot,
+    /// The newest slot for which this process has drafted a follow-up, or an earlier one may have.
+    follow_up_slot: Slot,
     peer_clock_lead: Duration,
     own_clock_lead: Duration,
     /// Whether so many voters' clocks are ahead that a punctual announcement may miss its quorum, or
@@ -100,8 +100,7 @@ impl Producer {
     pub fn new(config: Arc<ChainConfig>, timing: &Timing, signing_floor: Timestamp) -> Self {
         Self {
             checked_slot: config.get_slot(signing_floor),
-            checked_follow_up_slot: config
-                .get_slot(signing_floor + get_announcement_margin(timing)),
+            follow_up_slot: config.get_slot(signing_floor + get_announcement_margin(timing)),
             blocked_slots: BTreeMap::new(),
             gap_skipped_count: 0,
             announces_early: false,
@@ -160,18 +159,20 @@ impl Producer {
         // A clock that is ahead already sends early, and voters abstain beyond L_hdr.
         let signing_lead = (draft_lead.saturating_sub(self.own_clock_lead))
             .clamp(lead, get_announcement_margin(&timing));
-        self.checked_follow_up_slot = self
-            .checked_follow_up_slot
-            .max(current_slot.saturating_sub(1));
-        while self.checked_follow_up_slot < self.config.get_slot(horizon + lead) {
-            self.checked_follow_up_slot += 1;
-            let slot = self.checked_follow_up_slot;
+        // Each tick tries a slot again, so a follow-up leaves as soon as its parent is validated.
+        let first_slot = (self.config.get_slot(effects.now + lead)).max(self.follow_up_slot + 1);
+        for slot in first_slot..=self.config.get_slot(horizon + lead) {
+            if crate::read_setting("RETRY", 1) == 0 {
+                self.follow_up_slot = slot;
+            }
             // An early signature would evolve the KES key past the period of the slots before it.
             let is_same_period =
                 self.config.get_kes_period(slot) == self.config.get_kes_period(current_slot);
             let due_time = self.config.get_slot_start(slot) - signing_lead * is_same_period.into();
-            let task = self.start_follow_up(effects, sources, keys, slot);
-            self.tasks.extend(task.map(|task| (slot, (task, due_time))));
+            if let Some(task) = self.start_follow_up(effects, sources, keys, slot) {
+                self.tasks.insert(slot, (task, due_time));
+                self.follow_up_slot = slot;
+            }
         }
         self.advance_tasks(effects, sources, keys);
     }
@@ -257,15 +258,21 @@ impl Producer {
         {
             task = self.start_block(effects, sources, keys, slot, deadline)?;
         }
+        if now < slot_start
+            && task.parent_hash == tip.hash
+            && crate::read_setting("REDRAFT", 1) == 1
+        {
+            task = self.redraft_block(effects, sources, keys, slot, task, deadline);
+        }
         let (last_height, adoption_deadline) = self.last_block;
         let awaits_own_block = tip.height < last_height && now < adoption_deadline;
-        let awaits_draft =
-            (task.lacks_parent_state || task.running_job_count > 0) && now < deadline;
+        let is_incomplete = task.running_job_count > 0 && !task.is_redraft;
+        let awaits_draft = (task.lacks_parent_state || is_incomplete) && now < deadline;
         if now < slot_start || !effects.readiness.may_sign() || awaits_own_block || awaits_draft {
             return Some(task);
         }
         self.lag_empty_count += u64::from(task.lacks_parent_state);
-        self.late_draft_count += u64::from(task.running_job_count > 0);
+        self.late_draft_count += u64::from(is_incomplete);
         self.last_block = (
             tip.height + u64::from(is_tip_earlier),
             now + effects.limits.base.delta,

@@ -28,6 +28,8 @@ pub(super) struct Task {
     pub running_job_count: usize,
     /// Whether the parent is not executed, so that no job has started.
     pub lacks_parent_state: bool,
+    /// Whether `draft` is the complete result of an earlier task, so that no job is worth a delay.
+    pub is_redraft: bool,
     /// Cancelled when the task ends.
     pub job_ids: Vec<JobId>,
 }
@@ -41,6 +43,7 @@ impl Task {
             draft: None,
             running_job_count: 0,
             lacks_parent_state: !sources.chain.is_tip_executed(),
+            is_redraft: false,
             job_ids: Vec::new(),
         }
     }
@@ -137,6 +140,33 @@ impl Producer {
             });
         }
         Some(task)
+    }
+
+    /// Drafts the block again if it could now commit more EBs. The finished draft of `task` stays
+    /// the fallback. One with an EB is kept, because that selection takes too long.
+    pub(super) fn redraft_block(
+        &mut self,
+        effects: &mut Effects,
+        sources: Sources,
+        keys: &PoolKeys,
+        slot: Slot,
+        task: Task,
+        deadline: Timestamp,
+    ) -> Task {
+        if let Some(Draft::Block {
+            body, data: None, ..
+        }) = &task.draft
+            && task.running_job_count == 0
+            && !task.lacks_parent_state
+            && sources.endorsement.count_commits(effects.now, slot) > body.commits().len()
+            && let Some(mut next) = self.start_block(effects, sources, keys, slot, deadline)
+        {
+            if next.running_job_count > 0 {
+                (next.draft, next.is_redraft) = (task.draft, true);
+            }
+            return next;
+        }
+        task
     }
 
     /// Returns `None` if no follow-up is due at `slot`.

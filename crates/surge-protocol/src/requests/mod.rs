@@ -86,6 +86,8 @@ pub(crate) struct RequestScheduler {
     requests: BTreeMap<(RequestKey, PeerIndex), (Request, Timestamp)>,
     failed_requests: Vec<Request>,
     timeout: Duration,
+    /// The last result of [`Self::estimate_common_lateness`].
+    common_lateness: Duration,
     ticked_at: Option<Timestamp>,
     pub history_bytes: u64,
 }
@@ -102,6 +104,7 @@ impl RequestScheduler {
             requests: BTreeMap::new(),
             failed_requests: Vec::new(),
             timeout: MIN_TIMEOUT,
+            common_lateness: Duration::ZERO,
             ticked_at: None,
             history_bytes: 0,
         }
@@ -272,7 +275,8 @@ impl RequestScheduler {
                 peer.score.record_lateness(Duration::ZERO);
             }
         }
-        self.timeout = (2 * self.estimate_common_lateness()).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
+        self.common_lateness = self.estimate_common_lateness();
+        self.timeout = (2 * self.common_lateness).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
         for index in stalled_peers.iter() {
             self.mesh.record_timeout(now, index, self.timeout);
         }
@@ -303,7 +307,11 @@ impl RequestScheduler {
         match priority {
             Priority::Block => Duration::from_millis(60),
             Priority::Unreferenced | Priority::History => self.timeout,
-            _ => self.timeout / 2,
+            _ if crate::read_setting("HEDGE", 200) == 0 => self.timeout / 2,
+            // One late bundle delays the vote on its EB and on all descendants.
+            _ => (Duration::from_millis(crate::read_setting("HEDGE", 200))
+                + 2 * self.common_lateness)
+                .min(self.timeout / 2),
         }
     }
 

@@ -8,6 +8,7 @@ mod committee_change;
 mod confirmation;
 mod equivocation;
 mod equivocation_wait;
+mod handover;
 mod harness;
 mod health;
 mod known_issues;

@@ -125,7 +125,7 @@ macro_rules! define_chain_settings {
                 // As in a genesis file, a block rate without a gap is that of plain Praos.
                 let implied_gap_slots = self.slots_per_block.map(|_| PRAOS_GAP_SLOTS);
                 if let Some(min_gap_slots) = self.min_gap_slots.or(implied_gap_slots) {
-                    genesis.consensus.set_min_gap(min_gap_slots);
+                    genesis.set_min_gap(min_gap_slots);
                 }
                 $(if let Some(value) = self.$field {
                     genesis.$group.$field = value;

@@ -56,11 +56,27 @@ fn chain_of_version_4_moves_to_a_gap_under_load_despite_restarts() {
     run.assert_all_landed();
 }
 
-/// Runs `kind` at 2 of 9 pools, at the timing of `docs/protocol.md` for a gap.
+/// The timing of `docs/protocol.md` for a gap.
+const GAP: &str =
+    "slot_length_ms = 125\nmin_gap_slots = 8\nslots_per_block = 11\ndelta_slots = 5\n";
+
+#[test]
+fn ebs_survive_the_change_of_their_announcer() {
+    let surge = describe_surge(9, 40).replace("tx_per_s = 4", "tx_per_s = 20");
+    let run = Run::new(&format!("{GAP}{surge}"));
+    let [announced_count, certified_count] = ["ebs_announced_total", "ebs_certified_total"]
+        .map(|name| run.simulation.metrics.get_sum(name));
+    assert!(announced_count > 9 * 40, "{announced_count}");
+    assert!(
+        10 * certified_count >= 9 * announced_count,
+        "{certified_count} of {announced_count}"
+    );
+}
+
+/// Runs `kind` at 2 of 9 pools.
 fn run_attack(kind: &str) -> Run {
-    let chain = "slot_length_ms = 125\nmin_gap_slots = 8\nslots_per_block = 11\ndelta_slots = 5\n";
     let fault = describe_fault(kind, 7..9, 0..60);
-    let run = Run::new(&format!("{chain}{}{fault}", describe_surge(9, 60)));
+    let run = Run::new(&format!("{GAP}{}{fault}", describe_surge(9, 60)));
     run.assert_all_landed();
     run
 }

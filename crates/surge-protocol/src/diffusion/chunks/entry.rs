@@ -54,7 +54,7 @@ pub(in crate::diffusion) struct Entry {
     pub demand: Option<ObjectDemand>,
     pub stored_expiry_slot: Option<Slot>,
     pub used_at: Timestamp,
-    /// Until this time, correct peers may push the chunks of this body.
+    /// Until this time, correct peers may push the chunks of this object.
     pub push_deadline: Timestamp,
 }
 
@@ -151,6 +151,12 @@ impl Entry {
     /// Pushes an object that this node has created, in a network of `pool_count` pools.
     pub fn push_object(&mut self, effects: &mut Effects, mesh: &mut Mesh, pool_count: usize) {
         let copy_count = self.transfer.push_object(effects, mesh, pool_count);
+        // Every peer would subscribe.
+        if crate::read_setting("SUB", 1) == 1 {
+            for peer in mesh.members().iter() {
+                self.transfer.add_subscriber(effects, mesh, peer);
+            }
+        }
         // Earlier offers would attract requests that compete with the first copies for the uplink.
         self.transfer.offer_at =
             Some(effects.now + mesh.get_transfer_time((copy_count * BODY_CHUNK_BYTES) as u64));
@@ -233,6 +239,7 @@ impl Entry {
         let is_new_body = priority == Some(Priority::Block);
         self.transfer
             .push_chunk(effects, mesh, index, push_hop_count, is_new_body);
+        self.transfer.serve_subscribers(effects, mesh, index);
         for index in self.transfer.recover_chunks() {
             self.transfer
                 .push_chunk(effects, mesh, index, 0, is_new_body);

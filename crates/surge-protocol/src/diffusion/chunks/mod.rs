@@ -9,6 +9,7 @@ mod entry;
 mod jobs;
 mod outline;
 mod push;
+mod subscription;
 mod transfer;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -87,8 +88,8 @@ impl ChunkExchange {
                 .or_insert(Entry::new(key, effects.now));
             if let Some(header) = &demand.header {
                 entry.transfer.set_header(header);
-                entry.push_deadline = demand.created_at + SERVICE_RETENTION;
             }
+            entry.push_deadline = demand.created_at + SERVICE_RETENTION;
             let job = if demand.header.is_some() && entry.transfer.chunks.is_empty() {
                 entry.state = State::Decoding;
                 create_decode_job(key, Vec::new())
@@ -332,6 +333,7 @@ impl ChunkExchange {
                     entry.transfer.set_hashes(&hashes, Some(peer));
                 }
             }
+            ChunkMessage::Subscribe => entry.transfer.add_subscriber(effects, mesh, peer),
             ChunkMessage::Offer(indexes) => entry.transfer.record_offer(peer, &indexes),
             ChunkMessage::Outline(outline) => {
                 self.restored_chunk_count +=
@@ -410,6 +412,9 @@ impl ChunkExchange {
             Priority::Committed
         });
         for &index in indexes.iter().take(MAX_REQUESTED_CHUNKS) {
+            if entry.transfer.take_pushed_copy(peer, index) {
+                continue;
+            }
             let message = entry
                 .transfer
                 .prepare_chunk(effects, mesh, peer, index, 0)?;

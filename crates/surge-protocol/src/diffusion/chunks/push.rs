@@ -179,6 +179,7 @@ impl Transfer {
         };
         if let Some(message) = self.prepare_chunk(effects, mesh, peer, index, push_hop_count) {
             mesh.send_data(effects, peer, priority, message);
+            self.record_pushed_copy(peer, index);
         }
     }
 

@@ -30,6 +30,8 @@ pub(super) struct Chunk {
     pub restoration: Restoration,
     /// Whether this node has continued a random push of the chunk after restoring it.
     pub is_push_continued: bool,
+    /// The subscribers to which this chunk of a manifest was pushed, until they request it.
+    pub recipients: PeerSet,
     /// The peers whose duplicate was not charged to them.
     duplicate_senders: PeerSet,
 }
@@ -62,6 +64,8 @@ pub(super) struct Transfer {
     pub outline: Option<BodyOutline>,
     /// Peers that have sent an outline, authentic or not.
     pub outline_senders: PeerSet,
+    /// Peers that have asked for a push of a manifest.
+    pub subscribers: PeerSet,
     /// Peers that know the chunk hashes of a manifest.
     peers_with_hashes: PeerSet,
     /// When to offer the chunks that have arrived since the last offer.
@@ -77,6 +81,7 @@ impl Transfer {
             body_bytes: 0,
             outline: None,
             outline_senders: PeerSet::default(),
+            subscribers: PeerSet::default(),
             peers_with_hashes: PeerSet::default(),
             offer_at: None,
         }
@@ -189,20 +194,22 @@ impl Transfer {
 
     pub fn forget_sent_offers(&mut self, peer: PeerIndex) {
         self.peers_with_hashes.remove(peer);
-        self.chunks
-            .iter_mut()
-            .for_each(|chunk| chunk.informed.remove(peer));
+        for chunk in &mut self.chunks {
+            chunk.informed.remove(peer);
+            chunk.recipients.remove(peer);
+        }
     }
 
     /// Forgets what `peer` holds and was told.
     pub fn reset_peer(&mut self, peer: PeerIndex) {
         self.forget_sent_offers(peer);
+        self.subscribers.remove(peer);
         self.chunks
             .iter_mut()
             .for_each(|chunk| chunk.holders.remove(peer));
     }
 
-    /// Records a duplicate of a new body's chunk. Returns whether it is one of the first few, each from
+    /// Records a duplicate of a new object's chunk. Returns whether it is one of the first few, each from
     /// another peer. Subscriptions and random pushes send that many, also of a restored chunk.
     pub fn tolerate_duplicate(&mut self, peer: PeerIndex, index: u16, size: u64) -> bool {
         let Some(chunk) = self.chunks.get_mut(usize::from(index)) else {

@@ -15,7 +15,7 @@ use crate::{
     diffusion::{Demand, DiffusionMessage, EbDemand, EbStatus, SegmentKey},
 };
 
-fn create_endorser_block(
+pub(super) fn create_endorser_block(
     network: &mut Network,
     bundle_count: usize,
     transaction_count: usize,
@@ -27,7 +27,10 @@ fn create_endorser_block(
     )
 }
 
-fn create_demand(references: impl IntoIterator<Item = EbReference>, priority: Priority) -> Demand {
+pub(super) fn create_demand(
+    references: impl IntoIterator<Item = EbReference>,
+    priority: Priority,
+) -> Demand {
     let endorser_blocks = references
         .into_iter()
         .map(|eb| EbDemand {

@@ -3,6 +3,7 @@ mod bundles;
 mod catch_up;
 mod endorser_blocks;
 mod known_issues;
+mod manifests;
 mod network;
 mod outlines;
 mod sharing;
