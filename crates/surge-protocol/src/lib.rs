@@ -67,8 +67,3 @@ pub use store::{
 pub use sync::readiness::Readiness;
 pub use view::{BranchView, ChainPoint, ChainView};
 pub use wire_version::{VersionedMessage, WireVersion};
-
-/// Reads an experiment's setting from the environment.
-pub(crate) fn read_setting(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap_or(default))
-}

@@ -285,7 +285,6 @@ impl AnnouncementGraph {
         let is_inherited = |entry: &&PendingEb| {
             entry.announcement.anchor == header.parent_hash
                 && entry.timing.has_gap()
-                && crate::read_setting("HAND", 1) == 1
                 && entry.slot <= header.slot + entry.timing.delta_slots
         };
         let mut inherited = Vec::from_iter(self.entries.values().filter(is_inherited));

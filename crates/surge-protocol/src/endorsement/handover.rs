@@ -17,7 +17,6 @@ impl Endorsement {
         let newest = (self.live_branch.last()).and_then(|id| self.graph.entries.get(id));
         newest.is_some_and(|entry| {
             entry.timing.has_gap()
-                && crate::read_setting("HAND", 1) == 1
                 && slot < entry.slot + entry.timing.min_gap_slots
                 && (entry.certificate.is_some() || self.may_reach_quorum(now, entry))
         })
@@ -30,7 +29,6 @@ impl Endorsement {
             .and_then(|id| self.graph.entries.get(id))
             .is_some_and(|entry| entry.announcement.anchor != tip.hash && entry.slot > slot);
         self.config.get_block_timing(tip).has_gap()
-            && crate::read_setting("HAND", 1) == 1
             && (tip.header.as_ref()).is_some_and(|header| header.proposal.is_none())
             && (has_later_parent
                 || now < self.config.get_slot_start(tip.slot) + self.limits.handover_delay)
@@ -40,7 +38,7 @@ impl Endorsement {
     /// a gap is shorter than the limit, so while EBs are certified, it follows their recent delay.
     pub(super) fn compute_validation_timeout(&self, now: Timestamp, entry: &PendingEb) -> Duration {
         let limit = self.limits.validation_timeout;
-        if !entry.timing.has_gap() || crate::read_setting("VT", 1) == 0 {
+        if !entry.timing.has_gap() {
             return limit;
         }
         let mut delays: Vec<_> = (self.graph.entries.values())
@@ -48,6 +46,6 @@ impl Endorsement {
             .filter_map(|other| other.validation_delay)
             .collect();
         delays.sort_unstable();
-        (delays.get(delays.len() / 2)).map_or(limit, |&median| (2 * median + limit / 8).min(limit))
+        (delays.get(delays.len() / 2)).map_or(limit, |&median| (2 * median + limit / 4).min(limit))
     }
 }

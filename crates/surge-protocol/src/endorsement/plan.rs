@@ -184,7 +184,7 @@ impl Endorsement {
                 && branch.iter().any(|entry| entry.certificate.is_some());
         let is_replaceable = |entry: &PendingEb| {
             self.validation_window.is_none()
-                && !(entry.timing.has_gap() && crate::read_setting("HAND", 1) == 1)
+                && !entry.timing.has_gap()
                 && slot < entry.slot + self.config.get_follow_up_slots(parameters)
         };
         let unvalidated = self.collect_unvalidated(now, slot, &branch);

@@ -74,7 +74,7 @@ impl EndorsementLimits {
             polling_spacing: announcement_spacing.max(header_diffusion * 3 / 5),
             retry_spacing: announcement_spacing.max(vote_deadline / 5),
             validation_timeout: equivocation_wait + header_diffusion,
-            handover_delay: base.delta * crate::read_setting("FIRST", 3) as u32 / 5,
+            handover_delay: base.delta * 3 / 5,
             lagging_age: vote_deadline + equivocation_wait,
             aggregation_timeout: header_diffusion * 3 / 4,
             max_unseen_bytes: match config.is_execution_deferred(parameters) {

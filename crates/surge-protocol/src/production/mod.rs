@@ -162,9 +162,6 @@ impl Producer {
         // Each tick tries a slot again, so a follow-up leaves as soon as its parent is validated.
         let first_slot = (self.config.get_slot(effects.now + lead)).max(self.follow_up_slot + 1);
         for slot in first_slot..=self.config.get_slot(horizon + lead) {
-            if crate::read_setting("RETRY", 1) == 0 {
-                self.follow_up_slot = slot;
-            }
             // An early signature would evolve the KES key past the period of the slots before it.
             let is_same_period =
                 self.config.get_kes_period(slot) == self.config.get_kes_period(current_slot);
@@ -258,10 +255,7 @@ impl Producer {
         {
             task = self.start_block(effects, sources, keys, slot, deadline)?;
         }
-        if now < slot_start
-            && task.parent_hash == tip.hash
-            && crate::read_setting("REDRAFT", 1) == 1
-        {
+        if now < slot_start && task.parent_hash == tip.hash {
             task = self.redraft_block(effects, sources, keys, slot, task, deadline);
         }
         let (last_height, adoption_deadline) = self.last_block;

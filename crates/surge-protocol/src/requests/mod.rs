@@ -41,6 +41,8 @@ const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(120);
 /// Time past its expected arrival after which a request fails, without and with the longest backoff.
 pub(crate) const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(8);
+/// Least time past its expected arrival after which a second peer is asked for the data of an EB.
+const MIN_EB_HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// Share of the link, and its burst in seconds, for transfers that may be useless: replies to peers with
 /// neither stake nor credit, and repeated pushes. The burst covers what one dead peer is sent before
 /// the first loss is noticed.
@@ -307,11 +309,8 @@ impl RequestScheduler {
         match priority {
             Priority::Block => Duration::from_millis(60),
             Priority::Unreferenced | Priority::History => self.timeout,
-            _ if crate::read_setting("HEDGE", 200) == 0 => self.timeout / 2,
             // One late bundle delays the vote on its EB and on all descendants.
-            _ => (Duration::from_millis(crate::read_setting("HEDGE", 200))
-                + 2 * self.common_lateness)
-                .min(self.timeout / 2),
+            _ => (MIN_EB_HEDGE_DELAY + 2 * self.common_lateness).min(self.timeout / 2),
         }
     }
 

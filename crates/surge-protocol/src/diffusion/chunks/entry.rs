@@ -152,10 +152,9 @@ impl Entry {
     pub fn push_object(&mut self, effects: &mut Effects, mesh: &mut Mesh, pool_count: usize) {
         let copy_count = self.transfer.push_object(effects, mesh, pool_count);
         // Every peer would subscribe.
-        if crate::read_setting("SUB", 1) == 1 {
-            for peer in mesh.members().iter() {
-                self.transfer.add_subscriber(effects, mesh, peer);
-            }
+
+        for peer in mesh.members().iter() {
+            self.transfer.add_subscriber(effects, mesh, peer);
         }
         // Earlier offers would attract requests that compete with the first copies for the uplink.
         self.transfer.offer_at =

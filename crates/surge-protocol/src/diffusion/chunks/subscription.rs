@@ -27,7 +27,6 @@ impl ChunkExchange {
     ) {
         if let Some(entry) = self.entries.get(&ObjectKey::Manifest(eb.hash))
             && entry.get_fetch_priority().is_some()
-            && crate::read_setting("SUB", 1) == 1
             && eb.manifest_bytes as usize <= MAX_CHUNK_COUNT * BODY_CHUNK_BYTES
         {
             (entry.transfer).send_control(effects, mesh, peer, ChunkMessage::Subscribe);

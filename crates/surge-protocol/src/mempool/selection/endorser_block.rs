@@ -41,14 +41,12 @@ impl MempoolSnapshot {
         paid: &HashSet<BundleHash>,
         max_selection_work: Work,
     ) -> Option<(EbData, Work)> {
-        let min_age = crate::read_setting("AGE", 0);
         let mut candidates = self.collect_unselected(pending);
         candidates.retain_mut(|candidate| {
             candidate.mask &= !candidate.ranking_only;
             candidate.blocked &= !candidate.ranking_only;
             let bundle = &candidate.bundle.bundle;
             !bundle.is_expired(config, slot)
-                && (min_age == 0 || bundle.slot() + min_age <= slot)
                 && context.permits_origin(bundle.origin())
                 && context.permits_format(bundle)
         });
