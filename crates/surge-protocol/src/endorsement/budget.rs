@@ -26,7 +26,8 @@ impl AnnouncementGraph {
             for entry in
                 ancestry.take_while(|entry| entry.slot >= min_slot && visited.insert(entry.id))
             {
-                manifests.extend(entry.validated().map(|eb| eb.manifest.clone()));
+                let validated = entry.validated().map(|eb| &eb.manifest);
+                manifests.extend(validated.or(entry.manifest.as_ref()).cloned());
                 stack.extend(self.get_certified_replacement(entry));
             }
         }

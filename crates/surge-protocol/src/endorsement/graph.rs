@@ -47,7 +47,7 @@ pub(super) struct PendingEb {
     pub follow_up: Option<FollowUp>,
     /// The peer that sent the announcement first, until the node has asked it for the manifest.
     pub upstream: Option<PeerId>,
-    /// `None` until it arrives, and once the EB's data is no longer demanded.
+    /// `None` until it arrives, and once the EB has missed its quorum and is no longer demanded.
     pub manifest: Option<Manifest>,
     pub validation: Validation,
     /// The time from `time` to the end of the first successful validation.

@@ -321,7 +321,11 @@ impl Endorsement {
             }
             _ => u64::MAX,
         };
-        let replaces = self.select_replacement(branch);
+        // A voter that lacks a replaced manifest cannot verify the credit, and would abstain.
+        let needs_credit = available.byte_level < parameters.budget_depth_bytes / 2;
+        let replaces = needs_credit
+            .then(|| self.select_replacement(branch))
+            .flatten();
         // Voters may have forgotten, or never seen, what precedes the last commit.
         let min_slot = self
             .view

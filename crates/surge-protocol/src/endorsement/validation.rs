@@ -125,7 +125,9 @@ impl Endorsement {
         for entry in self.graph.entries.values_mut() {
             let eb = &entry.announcement.proposal.eb;
             entry.is_speculative = diffusion.is_speculative(effects, eb);
-            entry.manifest = diffusion.get_manifest(eb).cloned();
+            // An EB that a block has voided may still give reuse credit.
+            entry.manifest = (diffusion.get_manifest(eb).cloned())
+                .or((entry.manifest.take()).filter(|_| !entry.has_missed_quorum(effects.now)));
             if self.live_branch.contains(&entry.id)
                 && let Some(peer) = entry.upstream.take()
             {

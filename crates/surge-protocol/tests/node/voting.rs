@@ -247,6 +247,33 @@ fn only_a_valid_certificate_earns_reuse_credit() {
 }
 
 #[test]
+fn voter_grants_reuse_credit_for_a_certified_eb_that_it_never_validated() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let data = harness.create_endorser_block(0..40);
+    harness.held_validations = Some(Vec::new());
+    let replaced = harness.forge_announcement(&data, None);
+    harness.send_block(&replaced);
+    harness.run_for_ms(1_000);
+    let held_jobs = harness.held_validations.take().unwrap();
+    assert_eq!(held_jobs.len(), 1);
+    let (id, tip) = (get_announcement_id(&replaced), harness.get_tip());
+    let (context, subject) = (tip.praos.context(), VoteSubject::EndorserBlock(id));
+    let certificate = (harness.network).create_certificate(&context.committee, subject, 0..2);
+    let content = BlockContent {
+        proposal: Some(EbProposal {
+            budget_level: context.parameters.budget_depth_bytes - 1_000,
+            replaces: Some(Replacement { id, certificate }),
+            ..create_proposal(&data)
+        }),
+        ..BlockContent::default()
+    };
+    let block = harness.forge_block(&tip, content);
+    harness.send_block(&block);
+    harness.run_for_ms(PAST_DEADLINE_MS);
+    assert_eq!(harness.list_voted_ids(), [get_announcement_id(&block)]);
+}
+
+#[test]
 fn child_of_an_eb_that_is_over_budget_earns_no_vote() {
     for parent_delay_ms in [0, 1_500] {
         let mut harness = Harness::new(ChainRule::Pipelined);
