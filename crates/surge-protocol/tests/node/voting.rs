@@ -249,7 +249,7 @@ fn only_a_valid_certificate_earns_reuse_credit() {
 #[test]
 fn voter_grants_reuse_credit_for_a_certified_eb_that_it_never_validated() {
     let mut harness = Harness::new(ChainRule::Pipelined);
-    let data = harness.create_endorser_block(0..40);
+    let data = harness.diffuse_endorser_block(0..40);
     harness.held_validations = Some(Vec::new());
     let replaced = harness.forge_announcement(&data, None);
     harness.send_block(&replaced);

@@ -17,7 +17,8 @@ use crate::{
 const MAX_CHUNK_COUNT: usize = 4;
 
 impl ChunkExchange {
-    /// Subscribes at `peer` if the manifest of `eb` is small, demanded and incomplete.
+    /// Subscribes at `peer` if the manifest of `eb` is small, demanded and incomplete. A peer that
+    /// has already offered it gets an ordinary request.
     pub fn subscribe_to_manifest(
         &self,
         effects: &mut Effects,
@@ -27,6 +28,7 @@ impl ChunkExchange {
     ) {
         if let Some(entry) = self.entries.get(&ObjectKey::Manifest(eb.hash))
             && entry.get_fetch_priority().is_some()
+            && !(entry.transfer.chunks.iter()).any(|chunk| chunk.holders.contains(peer))
             && eb.manifest_bytes as usize <= MAX_CHUNK_COUNT * BODY_CHUNK_BYTES
         {
             (entry.transfer).send_control(effects, mesh, peer, ChunkMessage::Subscribe);

@@ -223,7 +223,7 @@ fn quorum_is_lost_from_a_failed_vote_until_a_newer_certificate() {
 #[test]
 fn follow_ups_are_a_second_apart_while_certificates_need_polling() {
     let mut fixture = Fixture::new();
-    for (certificate_age_ms, expected) in [(3_000, [false, true]), (1_700, [true, true])] {
+    for (certificate_age_ms, expected) in [(3_000, [false, true]), (1_300, [true, true])] {
         let id = fixture.announce_eb(None);
         fixture.effects.now += Duration::from_millis(certificate_age_ms);
         fixture.certify_eb(id);
