@@ -41,8 +41,8 @@ const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(120);
 /// Time past its expected arrival after which a request fails, without and with the longest backoff.
 pub(crate) const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(8);
-/// Least time past its expected arrival after which a second peer is asked for the data of an EB.
-const MIN_EB_HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// Least silence of an idle peer after which a second one is asked for the data of an EB.
+const MIN_SILENCE: Duration = Duration::from_millis(200);
 /// Share of the link, and its burst in seconds, for transfers that may be useless: replies to peers with
 /// neither stake nor credit, and repeated pushes. The burst covers what one dead peer is sent before
 /// the first loss is noticed.
@@ -90,6 +90,8 @@ pub(crate) struct RequestScheduler {
     timeout: Duration,
     /// The last result of [`Self::estimate_common_lateness`].
     common_lateness: Duration,
+    /// When each peer last delivered an item.
+    delivery_times: BTreeMap<PeerIndex, Timestamp>,
     ticked_at: Option<Timestamp>,
     pub history_bytes: u64,
 }
@@ -107,6 +109,7 @@ impl RequestScheduler {
             failed_requests: Vec::new(),
             timeout: MIN_TIMEOUT,
             common_lateness: Duration::ZERO,
+            delivery_times: BTreeMap::new(),
             ticked_at: None,
             history_bytes: 0,
         }
@@ -177,6 +180,7 @@ impl RequestScheduler {
         let is_superseded =
             |(&(_, peer), &(_, expected_at)): (&(_, PeerIndex), &(_, Timestamp))| {
                 expected_at + hedge_delay <= now
+                    || self.is_withheld(now, priority, peer, expected_at)
                     || self.mesh[best].is_reliable(now)
                         && (!self.mesh[peer].is_reliable(now) && expected_at <= now
                             || best_time + 2 * hedge_delay <= expected_at)
@@ -199,8 +203,12 @@ impl RequestScheduler {
     /// Returns whether a reply for `key` is expected within the hedging delay of `priority`.
     pub fn is_imminent(&self, now: Timestamp, key: RequestKey, priority: Priority) -> bool {
         let delay = self.get_hedge_delay(priority);
-        (self.requests.range((key, 0)..(key, PeerIndex::MAX)))
-            .any(|(_, (_, expected_at))| (now - delay..now + 2 * delay).contains(expected_at))
+        (self.requests.range((key, 0)..(key, PeerIndex::MAX))).any(
+            |(&(_, peer), &(_, expected_at))| {
+                (now - delay..now + 2 * delay).contains(&expected_at)
+                    && !self.is_withheld(now, priority, peer, expected_at)
+            },
+        )
     }
 
     pub fn insert_request(&mut self, now: Timestamp, request: Request) {
@@ -235,6 +243,7 @@ impl RequestScheduler {
         size: u64,
     ) -> Option<Request> {
         self.downlink.take(now, size);
+        self.delivery_times.insert(peer, now);
         let (request, expected_at) = self.remove_request(key, peer)?;
         let score = &mut self.mesh[peer].score;
         score.has_delivered = true;
@@ -304,13 +313,30 @@ impl RequestScheduler {
             .unwrap_or_default()
     }
 
+    /// Returns whether `peer` is late with data of an EB although it neither reports a queue nor
+    /// delivers anything else. One such bundle delays the votes on its EB and on all descendants.
+    /// On busy links, a second request would only add a duplicate.
+    fn is_withheld(
+        &self,
+        now: Timestamp,
+        priority: Priority,
+        peer: PeerIndex,
+        expected_at: Timestamp,
+    ) -> bool {
+        let queue_delay = self.mesh[peer].queue_delay;
+        let delivery_time = self.delivery_times.get(&peer).copied().unwrap_or_default();
+        let silence = now.duration_since(expected_at.max(delivery_time));
+        priority < Priority::Unreferenced
+            && queue_delay <= CONGESTED_QUEUE_DELAY
+            && silence >= MIN_SILENCE + 2 * (queue_delay + self.common_lateness)
+    }
+
     /// Returns the time past its expected arrival after which a second peer is asked for an item.
     fn get_hedge_delay(&self, priority: Priority) -> Duration {
         match priority {
             Priority::Block => Duration::from_millis(60),
             Priority::Unreferenced | Priority::History => self.timeout,
-            // One late bundle delays the vote on its EB and on all descendants.
-            _ => (MIN_EB_HEDGE_DELAY + 2 * self.common_lateness).min(self.timeout / 2),
+            _ => self.timeout / 2,
         }
     }
 
