@@ -31,8 +31,8 @@ const SHARED_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Debug)]
 struct OwnVote {
     vote: Vote,
-    /// When it is spread to [`SPREAD_PEER_COUNT`] peers. `None` once that has happened.
-    spread_time: Option<Timestamp>,
+    /// When it is next spread to [`SPREAD_PEER_COUNT`] further peers.
+    spread_time: Timestamp,
     /// The peers that have been sent it as [`VoteMessage::OwnVote`].
     recipients: Vec<PeerId>,
 }
@@ -137,7 +137,7 @@ impl Collector {
         self.polling_starts = now + self.timeouts.polling;
         self.own_vote = Some(OwnVote {
             vote,
-            spread_time: Some(now + self.timeouts.spreading),
+            spread_time: now + self.timeouts.spreading,
             recipients: Vec::new(),
         });
         self.relay_votes(effects, peers);
@@ -150,7 +150,7 @@ impl Collector {
 
     /// Returns whether the pool has voted, and has not needed to spread its vote.
     pub fn is_vote_timely(&self) -> bool {
-        (self.own_vote.as_ref()).is_some_and(|own_vote| own_vote.spread_time.is_some())
+        (self.own_vote.as_ref()).is_some_and(|own_vote| own_vote.recipients.is_empty())
     }
 
     /// Verifies `votes`, and then relays them along the tree at `tree_index`.
@@ -318,9 +318,10 @@ impl Collector {
         let now = effects.now;
         self.relay_votes(effects, peers);
         self.start_vote_verification(effects);
-        let spread_time = (self.own_vote.as_ref()).and_then(|own_vote| own_vote.spread_time);
-        if spread_time.is_some_and(|time| time <= now) {
-            policy.record_timeout(now);
+        if (self.own_vote.as_ref()).is_some_and(|own_vote| own_vote.spread_time <= now) {
+            if self.is_vote_timely() && !self.timeouts.spreading.is_zero() {
+                policy.record_timeout(now);
+            }
             self.spread_own_vote(effects, peers);
         }
         if now < self.polling_starts.min(self.voting_ends) {
@@ -354,7 +355,7 @@ impl Collector {
 
     fn spread_own_vote(&mut self, effects: &mut Effects, peers: &PeerSet) {
         if let Some(own_vote) = &mut self.own_vote {
-            own_vote.spread_time = None;
+            own_vote.spread_time = effects.now + self.timeouts.spreading;
             self.push_own_vote(effects, peers, SPREAD_PEER_COUNT);
         }
     }

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use surge_consensus::Timestamp;
 
-/// Peers to which a vote is spread. Each tree with an honest root then certifies 19 times in 20.
+/// Peers to which each step spreads a vote. Each tree with an honest root then certifies 19 times in 20.
 pub(super) const SPREAD_PEER_COUNT: usize = 6;
 
-/// Time from a pool's vote until it spreads it: two round trips across the network, and the lead of
+/// Time from a pool's vote until it spreads it, and between steps: two round trips across the network, and the lead of
 /// an early voter over the quorum.
 const MAX_SPREAD_TIMEOUT: Duration = Duration::from_millis(750);
 

@@ -442,6 +442,15 @@ fn only_valid_votes_of_a_tree_are_relayed_along_it_and_each_once() {
 }
 
 #[test]
+fn each_timeout_spreads_the_own_vote_to_six_further_peers() {
+    let mut network = create_relay(10);
+    assert!(cast_vote(&mut network.nodes[0]));
+    let counts = [0; 4].map(|_| count_relayed_votes(&mut network));
+    assert_eq!(counts, [1, 1 + 6, 1 + 6, 1 + 9]);
+    assert_eq!(network.nodes[0].get_metric("vote_timeouts_total"), 1);
+}
+
+#[test]
 fn a_peer_spreads_at_most_eight_votes() {
     let mut network = create_relay(40);
     for index in 0..20 {
