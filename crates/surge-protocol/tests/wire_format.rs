@@ -299,6 +299,7 @@ fn diffusion_messages_and_their_objects_match_the_schema() {
                 added_origins: vec![OriginHint(u16::MAX)],
                 skipped_ids: vec![ShortId(1)],
             }),
+            DiffusionMessage::Paced(true),
         ],
         Message::from,
     );

@@ -15,7 +15,7 @@ use surge_consensus::{
 use surge_ledger::TransactionId;
 
 use super::{
-    MAX_CLOCK_SKEW, SERVICE_RETENTION, ShortId,
+    MAX_CLOCK_SKEW, OriginHint, SERVICE_RETENTION, ShortId,
     origins::{Origins, compute_charge},
 };
 use crate::Effects;
@@ -39,6 +39,8 @@ struct Entry {
     /// Whether no EB references the bundle, so that it is charged to its origin.
     is_unreferenced: bool,
     is_credited: bool,
+    /// Whether the origin was paced when producers skipped the bundle.
+    is_spam: bool,
 }
 
 #[derive(Debug)]
@@ -153,6 +155,7 @@ impl BundleCache {
                 wasted_charge: None,
                 is_unreferenced: true,
                 is_credited: false,
+                is_spam: false,
             }
         });
     }
@@ -327,7 +330,8 @@ impl BundleCache {
         }
     }
 
-    /// Iterates over the bundles that no EB references, newest first.
+    /// Iterates over the bundles that no EB references, newest first. It omits the skipped ones of
+    /// origins that were paced, which would otherwise spread with every new connection until they expire.
     pub fn iter_unreferenced_bundles(&self) -> impl Iterator<Item = &Bundle> {
         let entries = self
             .evictions
@@ -336,7 +340,7 @@ impl BundleCache {
             .flatten()
             .filter_map(|id| self.entries.get(id));
         entries
-            .filter(|entry| entry.is_unreferenced)
+            .filter(|entry| entry.is_unreferenced && !entry.is_spam)
             .map(|entry| &entry.bundle.bundle)
     }
 
@@ -347,7 +351,6 @@ impl BundleCache {
     fn charge_if_skipped(&mut self, id: ShortId) {
         if let Some(entry) = self.entries.get_mut(&id)
             && entry.wasted_charge.is_none()
-            && !entry.is_prepaid
             && entry.arrived_at <= self.skip_horizon
         {
             let transactions = &entry.bundle.transactions;
@@ -361,8 +364,11 @@ impl BundleCache {
                 .sum();
             let wasted_charge =
                 entry.charge - entry.charge * landed_bytes as i64 / total_bytes.max(1) as i64;
-            entry.wasted_charge = Some(wasted_charge);
-            self.origins.add_debt(&entry.bundle.bundle, wasted_charge);
+            let (bundle, origins) = (&entry.bundle.bundle, &mut self.origins);
+            let unpaid_charge = wasted_charge * i64::from(!entry.is_prepaid);
+            origins.add_debt(bundle, unpaid_charge);
+            entry.wasted_charge = Some(unpaid_charge);
+            entry.is_spam = origins.is_paced(OriginHint::new(bundle.origin(), origins.salt()));
         }
     }
 }

@@ -77,6 +77,9 @@ pub enum DiffusionMessage {
     SubscribeToStripes(#[n(0)] u16),
     #[n(10)]
     SubscribeToOrigins(#[n(0)] SubscriptionChange),
+    /// Whether the sender paces the receiver as an origin. Sent when that changes.
+    #[n(11)]
+    Paced(#[n(0)] bool),
 }
 
 /// Changes the origins whose new bundles the receiver pushes instead of offering them.
@@ -100,7 +103,7 @@ impl crate::VersionedMessage for DiffusionMessage {
             {
                 WireVersion::V6
             }
-            Self::Snapshot(_) | Self::SubscribeToOrigins(_) => WireVersion::V6,
+            Self::Snapshot(_) | Self::SubscribeToOrigins(_) | Self::Paced(_) => WireVersion::V6,
             Self::Chunks(_, ChunkMessage::Subscribe) => WireVersion::V6,
             _ => WireVersion::V5,
         }
@@ -181,9 +184,10 @@ impl DiffusionMessage {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Bundle(_) => "bundle",
-            Self::Subscribe { .. } | Self::Inventory { .. } | Self::SubscribeToOrigins(_) => {
-                "bundle_inventory"
-            }
+            Self::Subscribe { .. }
+            | Self::Inventory { .. }
+            | Self::SubscribeToOrigins(_)
+            | Self::Paced(_) => "bundle_inventory",
             Self::GetBundles { .. } | Self::BundlesUnavailable(_) => "bundle_request",
             Self::Chunks(ObjectKey::Body(_), ChunkMessage::Data { .. }) => "body",
             Self::Chunks(_, ChunkMessage::Data { .. }) => "manifest",

@@ -49,6 +49,7 @@ impl Diffusion {
             DiffusionMessage::SubscribeToOrigins(change) => {
                 gossip.subscribers.apply_change(peer, change)
             }
+            DiffusionMessage::Paced(is_paced) => mesh[peer].is_pacing = is_paced,
             DiffusionMessage::Inventory {
                 queue_delay_ms,
                 offers,

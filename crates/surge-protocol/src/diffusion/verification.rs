@@ -56,7 +56,7 @@ impl Diffusion {
         }
         let is_useful = !self.verifications.contains_key(&hash)
             && (self.downloader.is_bundle_missing(hash)
-                || self.is_new_and_admissible(now, &bundle));
+                || self.is_new_and_admissible(now, &bundle, request.is_some()));
         let holders = self.gossip.offers.get_holders(id) | PeerSet::from_index(peer);
         // This node has asked two peers, which is not the fault of the slower one.
         if !is_useful && request.is_some() && self.downloader.cache.is_known(id) {
@@ -182,7 +182,7 @@ impl Diffusion {
         self.downloader.add_to_assemblies(effects, &verified);
     }
 
-    fn is_new_and_admissible(&self, now: Timestamp, bundle: &Bundle) -> bool {
+    fn is_new_and_admissible(&self, now: Timestamp, bundle: &Bundle, is_requested: bool) -> bool {
         let cache = &self.downloader.cache;
         // The next epoch's parameters apply before this node has a block of that epoch.
         let parameters = self
@@ -193,7 +193,7 @@ impl Diffusion {
         !cache.is_known(bundle.hash().into())
             && bundle.has_permitted_format(parameters.rules())
             && self.is_fresh(now, bundle)
-            && cache.origins.is_admissible(bundle)
+            && cache.origins.is_admissible(bundle, is_requested)
     }
 
     /// Returns whether `bundle` is neither expired, nor from the future, nor needed only as history.

@@ -10,7 +10,7 @@ use surge_consensus::Timestamp;
 
 use super::{
     CONGESTED_QUEUE_DELAY, MAX_PENDING_REQUESTS, MIN_TIMEOUT, Peer, PeerIndex, PeerSet,
-    SPECULATIVE_LINK_SHARE, create_allowance, loan::UplinkLoan,
+    SPECULATIVE_LINK_SHARE, create_allowance, loan::UplinkLoan, peer::POOL_DOWNLOAD_RATIO,
 };
 use crate::{
     Effects, Message, PeerId, PeerInfo, Priority, TICK_INTERVAL, token_bucket::TokenBucket,
@@ -30,6 +30,11 @@ const PRODUCER_LINK_SHARE: (u64, u64) = (2, 1);
 /// Beyond this uplink queue, everything but bodies is refused. The limit halves for each weaker claim:
 /// requests beyond the peer's share, history, and unearned requests of peers without stake.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1_300);
+/// Seconds of the link that a pool may download beyond what its uploads earn, before it is served last.
+const MAX_DEFICIT_LINK_S: u64 = 2;
+/// Unusable data costs a pool that this node paces this many times as much of its score. A larger factor
+/// would replace it so often that new connections cost more than its pushes.
+const PACED_WASTE_FACTOR: u64 = 4;
 
 /// One request may be outstanding per this many bytes of a second of the link, so that replies of
 /// 3 kB fill it at a round trip of 300 ms.
@@ -243,7 +248,7 @@ impl Mesh {
         }
         let priority = match message.is_bundle()
             && priority != Priority::History
-            && self[index].is_download_only_pool()
+            && self[index].is_download_only_pool(MAX_DEFICIT_LINK_S * self.link_bytes_per_s)
         {
             // Such pools would fill the uplinks of all others, and can follow the chain by write sets.
             // A refusal lets an honest one ask another peer at once.
@@ -257,16 +262,21 @@ impl Mesh {
             self.loan.record_reply(effects.now, transfer_time);
         }
         self.refusal_count += u64::from(priority.is_none());
+        if message.is_bundle() && priority.is_some_and(|priority| priority != Priority::History) {
+            self[index].deficit_bytes += bytes;
+        }
         priority
             .map(|priority| self.send_data(effects, index, priority, message))
             .is_some()
     }
 
-    /// Lets the peer `id` download twice the `bytes` that it has uploaded.
+    /// Records that the peer `id` has uploaded a bundle of `bytes`. Without stake, that earns it twice
+    /// as many.
     pub fn credit_upload(&mut self, id: PeerId, bytes: u64) {
         if let Some(index) = self.find_peer(id) {
-            self[index].credit_bytes =
-                (self[index].credit_bytes + 2 * bytes).min(self.link_bytes_per_s);
+            let peer = &mut self.peers[index];
+            peer.credit_bytes = (peer.credit_bytes + 2 * bytes).min(self.link_bytes_per_s);
+            peer.deficit_bytes = (peer.deficit_bytes).saturating_sub(POOL_DOWNLOAD_RATIO * bytes);
         }
     }
 
@@ -321,7 +331,11 @@ impl Mesh {
     /// Accounts for received data that this node already had or cannot use.
     pub fn record_waste(&mut self, now: Timestamp, index: PeerIndex, bytes: u64) {
         self.wasted_bytes += bytes;
-        self.record_overhead(now, index, bytes);
+        let factor = match self[index].is_pacing_announced {
+            true => PACED_WASTE_FACTOR,
+            false => 1,
+        };
+        self.record_overhead(now, index, factor * bytes);
     }
 
     /// Accounts for received bytes that are not useful data. A peer that sends too many is replaced.

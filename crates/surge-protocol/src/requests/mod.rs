@@ -182,7 +182,7 @@ impl RequestScheduler {
                 expected_at + hedge_delay <= now
                     || self.is_withheld(now, priority, peer, expected_at)
                     || self.mesh[best].is_reliable(now)
-                        && (!self.mesh[peer].is_reliable(now) && expected_at <= now
+                        && (!self.mesh[peer].is_proven(now) && expected_at <= now
                             || best_time + 2 * hedge_delay <= expected_at)
             };
         outstanding.all(is_superseded).then_some(best)
@@ -367,7 +367,7 @@ impl RequestScheduler {
     fn has_window(&self, now: Timestamp, index: PeerIndex, is_chunk: bool) -> bool {
         let peer = &self.mesh[index];
         let window = &peer.windows[usize::from(is_chunk)];
-        if !is_chunk && !peer.is_reliable(now) {
+        if !is_chunk && (!peer.is_reliable(now) || peer.score.is_stalled()) {
             return window.request_count == 0;
         }
         let mut duration = PEER_WINDOW.max(TOTAL_WINDOW / self.mesh.members().len().max(1));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use surge_consensus::{MAX_BUNDLE_BYTES, Timestamp};
+use surge_crypto::ed25519;
 use surge_ledger::WriteSetForm;
 
 use super::{BundleOffer, MAX_PENDING_REQUESTS, ShortId, score::PeerScore};
@@ -13,6 +14,10 @@ const SERVICE_LINK_SHARE: (u64, u64) = (8, 2);
 /// One write set segment, snapshot part or snapshot offer is computed for a peer per this many
 /// bytes of the link. That is about the size of a segment or a part, so one peer can fill the link.
 const LINK_BYTES_PER_SEGMENT: u64 = 10_000;
+
+/// A pool may download this multiple of the bundle bytes that it uploads before it is served last.
+/// Flows between honest peers are uneven, because each node asks its nearest peers first.
+pub(super) const POOL_DOWNLOAD_RATIO: u64 = 8;
 
 /// The requests that a peer has not answered.
 #[derive(Debug)]
@@ -63,12 +68,16 @@ pub(crate) fn create_allowance(
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub id: PeerId,
+    pub identity: ed25519::PublicKey,
+    pub is_outbound: bool,
     pub has_stake: bool,
     /// Whether this node is a relay of the peer.
     pub is_own_producer: bool,
     pub score: PeerScore,
     /// Uplink bytes that the peer has earned by uploading.
     pub credit_bytes: u64,
+    /// Bundle bytes that the peer has downloaded beyond [`POOL_DOWNLOAD_RATIO`] times its uploads.
+    pub deficit_bytes: u64,
     pub round_trip_time: Duration,
     /// The uplink queue that the peer reported last.
     pub queue_delay: Duration,
@@ -76,6 +85,9 @@ pub(crate) struct Peer {
     /// Whether the peer has reported that it catches up, and whether this node has reported that to it.
     pub is_catching_up: bool,
     pub is_catch_up_announced: bool,
+    /// Whether the peer has reported that it paces this node as an origin, and the reverse.
+    pub is_pacing: bool,
+    pub is_pacing_announced: bool,
     /// For everything but chunks, and for chunks.
     pub windows: [Window; 2],
     /// A decaying count of the chunks of new bodies that the peer delivered first, less a penalty for
@@ -110,15 +122,20 @@ impl Peer {
         let segments_per_s = link_bytes_per_s.div_ceil(LINK_BYTES_PER_SEGMENT);
         Self {
             id,
+            identity: info.identity,
+            is_outbound: info.is_outbound,
             round_trip_time: info.round_trip_time,
             queue_delay: Duration::ZERO,
             queue_reported_at: Timestamp::default(),
             is_catching_up: false,
             is_catch_up_announced: false,
+            is_pacing: false,
+            is_pacing_announced: false,
             has_stake: false,
             is_own_producer: false,
             score: PeerScore::new(link_bytes_per_s),
             credit_bytes: 0,
+            deficit_bytes: 0,
             windows: std::array::from_fn(|_| Window::new(max_request_count)),
             relay_score: 0,
             subscribed_stripes: 0,
@@ -142,18 +159,25 @@ impl Peer {
         (self.has_stake || self.score.has_delivered) && !self.score.is_suspected(now)
     }
 
+    /// Like [`Self::is_reliable`], but stake does not suffice. If any other peer's reply is late, a
+    /// second peer is asked at once.
+    pub fn is_proven(&self, now: Timestamp) -> bool {
+        self.score.has_delivered && !self.score.is_suspected(now)
+    }
+
     /// Like [`Self::is_reliable`], but a busy peer that is only late with bundles still relays chunks.
     pub fn relays_chunks(&self, now: Timestamp) -> bool {
         self.score.has_delivered || self.is_reliable(now)
     }
 
-    /// Returns whether the peer is a pool that has no credit, and has answered no request since it
-    /// connected or last stalled. A producer has nothing to upload to its own relay.
-    pub fn is_download_only_pool(&self) -> bool {
+    /// Returns whether the peer is a pool that gives nothing back: it has uploaded nothing since it
+    /// connected or last stalled, or its deficit has reached `max_deficit_bytes`. A producer has
+    /// nothing to upload to its own relay.
+    pub fn is_download_only_pool(&self, max_deficit_bytes: u64) -> bool {
+        let has_uploaded = self.score.has_delivered || self.credit_bytes > 0;
         self.has_stake
             && !self.is_own_producer
-            && !self.score.has_delivered
-            && self.credit_bytes == 0
+            && (!has_uploaded || self.deficit_bytes >= max_deficit_bytes)
     }
 
     /// Counts a disk read for the peer, unless too many are pending.

@@ -41,6 +41,11 @@ impl PeerScore {
         now < self.suspected_until
     }
 
+    /// Returns whether a request has timed out, and the peer has answered none since.
+    pub fn is_stalled(&self) -> bool {
+        !self.has_delivered && self.stalled_at > Timestamp::default()
+    }
+
     pub fn mark_suspected(&mut self, now: Timestamp) {
         self.suspected_until = now + SUSPICION_DURATION;
     }

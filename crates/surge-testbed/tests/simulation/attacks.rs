@@ -37,25 +37,29 @@ fn block_in_the_slot_after_unseen_bodies_is_valid() {
     assert!((1..40).any(has_block_at_fault_end));
 }
 
+/// Only some runs give a colluder a certificate, so seeds are tried until one does. Each must land its load.
 #[test]
 fn surge_lands_while_colluders_commit_late_data() {
     let chain = "budget_rate_bytes_s = 100000\n";
     let network = describe_surge(10, 120).replace("[load]", "link_mbit_s = 1\n[load]");
-    let run = Run::new(&format!(
+    let text = format!(
         "{chain}{network}{}",
         describe_fault("late_data", 8..10, 0..120)
-    ));
-    run.assert_counted("faulty_actions_total", Some("withheld_certificate"));
-    // The transactions of the load have 6 kB.
-    let objects = run
-        .iter_blocks(0..120)
-        .filter_map(|block| run.simulation.chain.get_objects(block));
-    assert!(
-        objects
-            .flat_map(|objects| objects.bundles)
-            .any(|bundle| bundle.transactions()[0].len() > 10_000)
     );
-    run.assert_all_landed();
+    let commits_late_data = |seed| {
+        let run = Run::with_seed(&text, seed);
+        run.assert_all_landed();
+        let metrics = &run.simulation.metrics;
+        let objects = run
+            .iter_blocks(0..120)
+            .filter_map(|block| run.simulation.chain.get_objects(block));
+        // The transactions of the load have 6 kB.
+        metrics.get_labeled_sum("faulty_actions_total", "withheld_certificate") > 0
+            && objects
+                .flat_map(|objects| objects.bundles)
+                .any(|bundle| bundle.transactions()[0].len() > 10_000)
+    };
+    assert!((0..6).any(commits_late_data));
 }
 
 /// `Run::new` fails on a split vote.
@@ -162,13 +166,59 @@ fn honest_clients_keep_their_latency_while_a_fifth_of_the_stake_spams_and_sends_
     // Links that spam keeps full carry about two bytes per byte of this load.
     let wire_ratio = run.report.resources.wire_bytes_per_payload_byte.unwrap();
     assert!(wire_ratio <= 1.9, "{wire_ratio}");
-    // The load has 15.8 MB. The attackers may add a fifth of the spare link (2 MB), their first
+    // The load has 15.8 MB, of which the node itself admits an eighth.
+    // The attackers may add a fifth of the spare link (2 MB), their first
     // seconds (1 MB), speculative EBs (1.5 MB) and what two peers may push unrequested (2.4 MB).
     let mut samples = run.simulation.record.nodes[0].samples.iter();
     let sample = samples.rfind(|sample| sample.at_ms <= run.plan.load_end_ms());
     let received_bytes = sample.unwrap().received_bytes_by_kind["bundle"];
     assert!(
-        (15_000_000..=22_700_000).contains(&received_bytes),
+        (13_800_000..=22_700_000).contains(&received_bytes),
         "{received_bytes}"
     );
+}
+
+/// `scenarios/full-size/fifth-faulty.toml` at a fifth of its rates. The attackers earn credit first.
+#[test]
+fn surge_survives_every_behavior_of_a_fifth_and_is_normal_20_s_later() {
+    let network = "
+        slot_length_ms = 125
+        slots_per_block = 11
+        delta_slots = 5
+        confirmation_depth = 28
+        min_gap_slots = 8
+        budget_rate_bytes_s = 200000
+        [network]
+        node_count = 10
+        link_mbit_s = 2
+        [load]
+        trader_count = 100
+        phases = [{ duration_s = 95, tx_per_s = 22, size_bytes = 6000 }]
+        [[periods]]
+        name = 'attack'
+        start_s = 25
+        end_s = 65
+        honest_nodes_only = true
+        [[periods]]
+        name = 'recovered'
+        start_s = 85
+        end_s = 95
+    ";
+    let kinds = [
+        "late_data",
+        "conflicting_block",
+        "void_bodies",
+        "equivocate",
+        "withhold_votes",
+        "withhold_data",
+        "spam",
+    ];
+    let faults = kinds.map(|kind| describe_fault(kind, 8..10, 25..65));
+    let run = Run::new(&format!("{network}{}", faults.concat()));
+    run.assert_counted("faulty_actions_total", Some("spam_bundle"));
+    assert_eq!(run.report.load.refused_count, 0);
+    for (figures, max_p99_s) in run.report.periods.iter().zip([18.0, 8.0]) {
+        let (name, p99_s) = (&figures.period.name, figures.latency_s.p99.unwrap());
+        assert!(p99_s <= max_p99_s, "p99 of period {name} is {p99_s} s");
+    }
 }

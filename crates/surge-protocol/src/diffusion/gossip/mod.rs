@@ -209,7 +209,7 @@ impl BundleGossip {
             (mesh.members().iter()).filter(|&peer| mesh[peer].queue_delay <= TICK_INTERVAL);
         let lists = self
             .offers
-            .list_candidates(&cache.origins, idle_peers.collect(), |id| {
+            .list_candidates(now, &cache.origins, idle_peers.collect(), |id| {
                 scheduler.is_requested(RequestKey::Bundle(id))
             });
         for candidates in &lists {

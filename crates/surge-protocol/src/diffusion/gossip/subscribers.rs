@@ -11,8 +11,7 @@ use std::{
 use surge_consensus::{Bundle, MAX_BUNDLE_BYTES, Timestamp};
 
 use crate::diffusion::{
-    BundleOffer, DiffusionMessage, OriginHint, ShortId, SubscriptionChange,
-    origins::{MAX_REGULAR_RANK, Origins},
+    BundleOffer, DiffusionMessage, OriginHint, ShortId, SubscriptionChange, origins::Origins,
 };
 use crate::requests::{Mesh, PeerIndex, PeerSet};
 use crate::{Effects, Priority, token_bucket::TokenBucket};
@@ -23,6 +22,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
 const SUBSCRIBER_LIMITS: (u64, u64) = (3, 4);
 /// Likewise for the bundles of one origin. The tree of a busier one would fill the uplinks of its inner nodes.
 const ORIGIN_LIMITS: (u64, u64) = (24, 2);
+/// Pushes bypass the order of downloads, so an origin of a higher rank has no tree.
+const MAX_PUSHED_RANK: u32 = 1;
 /// Most skipped ids that are remembered per peer.
 const MAX_SKIPPED_ID_COUNT: usize = 256;
 
@@ -91,11 +92,11 @@ impl Subscribers {
         self.may_push(now, origins, offer)
     }
 
-    /// Returns whether the origin of `offer` is neither busy nor far above its share.
+    /// Returns whether the origin of `offer` is neither busy nor near its share.
     pub fn may_push(&mut self, now: Timestamp, origins: &Origins, offer: BundleOffer) -> bool {
         (self.origin_allowances.get_mut(&offer.origin()))
             .is_none_or(|allowance| allowance.has_tokens(now))
-            && (origins.get_rank(offer)).is_some_and(|rank| rank < MAX_REGULAR_RANK)
+            && (origins.get_rank(offer)).is_some_and(|rank| rank <= MAX_PUSHED_RANK)
     }
 
     /// Pushes `bundle` to the subscribers outside `holders`, and returns those that it was sent to.

@@ -224,11 +224,11 @@ fn origin_that_floods_ranks_last_and_is_limited() {
         &network.fixture.genesis_block.praos.context().stake,
         network.nodes[0].effects.limits.diffusion,
     );
-    while origins.is_admissible(&spam) {
+    while origins.is_admissible(&spam, false) {
         assert!(origins.count_unreferenced_bytes() < 25_000_000);
         origins.add_unreferenced_charge(&spam, spam.size().into());
     }
-    assert!(origins.is_admissible(&honest) && origins.is_admissible(&urgent));
+    assert!(origins.is_admissible(&honest, false) && origins.is_admissible(&urgent, false));
     origins.add_unreferenced_charge(&spam, -i64::from(spam.size()));
     assert!(
         origins.get_rank(BundleOffer::new(&spam, 7))
@@ -252,8 +252,10 @@ fn busy_origin_ranks_first_while_its_bundles_are_certified() {
     assert!(origins.get_rank(offer) > Some(0) && origins.is_near_limit(busy.origin()));
 
     (0..bundle_count).for_each(|_| origins.credit_bundle(&busy));
-    assert_eq!(origins.get_rank(offer), Some(0));
     assert!(!origins.is_near_limit(busy.origin()));
+    // EBs have taken all but 5 s of a whole surge.
+    origins.add_unreferenced_charge(&busy, -13_500_000);
+    assert_eq!(origins.get_rank(offer), Some(0));
 
     (0..4 * bundle_count).for_each(|_| origins.credit_bundle(&other));
     assert!(origins.get_rank(offer) > Some(0));

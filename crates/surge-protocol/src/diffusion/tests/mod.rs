@@ -2,7 +2,6 @@ mod bodies;
 mod bundles;
 mod catch_up;
 mod endorser_blocks;
-mod known_issues;
 mod manifests;
 mod network;
 mod outlines;

@@ -261,6 +261,53 @@ fn pool_gets_only_spare_capacity_until_it_answers_a_request() {
 }
 
 #[test]
+fn pool_that_stops_uploading_after_one_reply_gets_only_spare_capacity() {
+    let mut network = Network::new(2);
+    let offered = network.create_bundle(1, 1);
+    network.nodes[1].publish_bundle(offered);
+    network.connect_nodes(0, 1);
+    network.run_for_ms(1_000);
+    assert_eq!(network.nodes[0].list_bundles().len(), 1);
+
+    network.nodes[1].filter_message = |_| None;
+    let own = network.create_bundle(0, 15);
+    network.nodes[0].publish_bundle(own.clone());
+    for _ in 0..60 {
+        request_copies(&mut network, 1..2, &own.bundle);
+        network.run_for_ms(1_000);
+    }
+    assert_eq!(
+        request_copies(&mut network, 1..2, &own.bundle),
+        0,
+        "one small upload still earns downloads ahead of history"
+    );
+}
+
+#[test]
+fn stalled_peer_gets_one_request_at_a_time_until_it_delivers() {
+    let mut network = Network::new(2);
+    network.nodes[1].filter_message = |_| None;
+    network.connect_nodes(0, 1);
+    for expected_count in [10, 1] {
+        let salt = network.nodes[0].diffusion.downloader.cache.origins.salt();
+        let bundles = (0..10).map(|_| network.create_bundle(1, 1));
+        let message = DiffusionMessage::Inventory {
+            queue_delay_ms: 0,
+            offers: Vec::from_iter(
+                bundles.map(|verified| BundleOffer::new(&verified.bundle, salt)),
+            ),
+            requests: Vec::new(),
+            is_catching_up: None,
+        };
+        network.nodes[0].receive_message(1, message);
+        network.run_for_ms(100);
+        let window = &network.nodes[0].diffusion.scheduler.mesh[0].windows[0];
+        assert_eq!(window.request_count, expected_count);
+        network.run_for_ms(30_000);
+    }
+}
+
+#[test]
 fn one_peer_that_requests_beyond_its_share_does_not_slow_the_release() {
     let mut network = Network::new(2);
     network.connect_nodes(0, 1);
@@ -277,6 +324,7 @@ fn one_peer_that_requests_beyond_its_share_does_not_slow_the_release() {
         node.effects.now += crate::TICK_INTERVAL;
         node.diffusion.handle_tick(&mut node.effects);
         node.receive_message(1, request.clone());
+        node.diffusion.scheduler.mesh[0].deficit_bytes = 0;
         assert!(
             tick < 100 || !node.diffusion.is_lending_uplink(&node.effects),
             "tick {tick}"

@@ -1,12 +1,12 @@
 //! The limit on the bytes that a pool may waste.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{VerifiedBundle, testing::select_bundles};
 
 use super::network::{LINK_BYTES_PER_S, Network};
 use crate::diffusion::{
-    BundleOffer,
+    BundleOffer, DiffusionMessage,
     origins::{Origins, compute_charge},
 };
 
@@ -107,7 +107,7 @@ fn count_accepted_bytes(is_certified: bool) -> i64 {
         }
         origins.distribute_spare_link(50 * u64::from(other.bundle.size()) + 200_000);
         for _ in 0..50 {
-            if origins.is_admissible(&paced.bundle) {
+            if origins.is_admissible(&paced.bundle, false) {
                 assert!(origins.record_arrival(&paced.bundle, charge) || is_certified);
                 origins.add_unreferenced_charge(&paced.bundle, -charge);
                 origins.refund_charges(&paced.bundle, 0, charge * i64::from(is_certified));
@@ -137,9 +137,99 @@ fn newest_bundle_of_a_paced_pool_is_fetched_before_its_old_spam() {
         offers.insert_offer(&mut node.effects, 0, BundleOffer::new(&verified.bundle, 7));
     }
     let origins = &node.diffusion.downloader.cache.origins;
-    let candidates = offers
-        .list_candidates(origins, Default::default(), |_| false)
-        .concat();
-    let offers = Vec::from_iter(candidates.iter().map(|&(offer, _)| offer));
-    assert_eq!(offers, [BundleOffer::new(&bundles[39].bundle, 7)]);
+    let list_offers = |now| {
+        let candidates = offers.list_candidates(now, origins, Default::default(), |_| false);
+        Vec::from_iter(candidates.concat().iter().map(|&(offer, _)| offer))
+    };
+    let now = node.effects.now;
+    assert_eq!(list_offers(now), [BundleOffer::new(&bundles[39].bundle, 7)]);
+    assert_eq!(list_offers(now + Duration::from_secs(3)), []);
+}
+
+/// Returns the accounts of two equal pools that have had 10 MB certified each, and a bundle of each.
+fn create_credited_origins() -> (Origins, [Arc<VerifiedBundle>; 2]) {
+    let mut network = Network::new(2);
+    let bundles = [0, 1].map(|pool_index| network.create_bundle(pool_index, 30));
+    let stake = &network.fixture.genesis_block.praos.context().stake;
+    let mut origins = Origins::new(7, stake, network.nodes[1].effects.limits.diffusion);
+    for verified in &bundles {
+        for _ in 0..10_000_000 / verified.bundle.size() {
+            origins.credit_bundle(&verified.bundle);
+        }
+    }
+    (origins, bundles)
+}
+
+#[test]
+fn credit_does_not_postpone_pacing_by_its_own_size() {
+    let (mut origins, [spam, _]) = create_credited_origins();
+    origins.add_debt(&spam.bundle, 4_000_000);
+    assert_eq!(origins.count_paced_origins(), 0);
+    origins.add_debt(&spam.bundle, 1_000_000);
+    assert_eq!(origins.count_paced_origins(), 1);
+}
+
+#[test]
+fn burst_within_the_credit_ranks_behind_a_steady_origin() {
+    let (mut origins, [spam, regular]) = create_credited_origins();
+    origins.add_unreferenced_charge(&spam.bundle, 5_000_000);
+    origins.add_unreferenced_charge(&regular.bundle, 2_000_000);
+    let get_rank =
+        |verified: &VerifiedBundle| origins.get_rank(BundleOffer::new(&verified.bundle, 7));
+    assert_eq!([get_rank(&regular), get_rank(&spam)], [Some(0), Some(1)]);
+}
+
+#[test]
+fn requested_bundle_of_a_paced_pool_is_charged_although_its_allowance_is_gone() {
+    let mut network = create_network();
+    let [first, requested] = [(); 2].map(|_| network.create_bundle(0, 30));
+    get_origins(&mut network).add_debt(&first.bundle, 1_000_000_000);
+    network.run_for_ms(200);
+    let node = &mut network.nodes[1];
+    let message = DiffusionMessage::Inventory {
+        queue_delay_ms: 0,
+        offers: vec![BundleOffer::new(&requested.bundle, 7)],
+        requests: Vec::new(),
+        is_catching_up: None,
+    };
+    node.receive_message(0, message);
+    node.diffusion.handle_tick(&mut node.effects);
+    let origins = &mut node.diffusion.downloader.cache.origins;
+    origins.record_arrival(&first.bundle, compute_charge(&first));
+    assert!(!origins.is_admissible(&requested.bundle, false));
+    node.receive_message(0, DiffusionMessage::Bundle(requested.bundle.clone()));
+    network.run_for_ms(100);
+    assert_eq!(network.nodes[1].list_bundles(), [requested.bundle.hash()]);
+}
+
+#[test]
+fn new_peer_is_not_offered_the_skipped_bundles_of_a_paced_pool() {
+    let mut network = create_network();
+    network.nodes.push(network.create_node(2));
+    publish_bundle(&mut network, 0);
+    let later = publish_bundle(&mut network, 1);
+    assert_eq!(certify_bundles(&mut network, vec![later.clone()]), 1);
+    network.connect_nodes(1, 2);
+    network.run_for_ms(1_000);
+    assert_eq!(network.nodes[2].list_bundles(), [later.bundle.hash()]);
+}
+
+#[test]
+fn pool_stops_sealing_while_most_of_its_dialed_peers_pace_it() {
+    let mut network = Network::new(6);
+    (1..4).for_each(|peer| network.connect_nodes(0, peer));
+    (4..6).for_each(|peer| network.connect_nodes(peer, 0));
+    let bundle = network.create_bundle(0, 1).bundle.clone();
+    let mut add_debt = |peer: usize, bytes| {
+        let diffusion = &mut network.nodes[peer].diffusion;
+        diffusion.scheduler.mesh[0].identity = *bundle.origin();
+        diffusion.downloader.cache.origins.add_debt(&bundle, bytes);
+        network.run_for_ms(200);
+        network.nodes[0].diffusion.is_near_origin_limit()
+    };
+    for peer in [4, 5, 1] {
+        assert!(!add_debt(peer, 1_000_000_000), "peer is {peer}");
+    }
+    assert!(add_debt(2, 1_000_000_000));
+    assert!(!add_debt(1, -1_000_000_000));
 }
