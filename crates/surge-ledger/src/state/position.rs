@@ -3,6 +3,7 @@
 //! An endorser block is validated before any block commits it, so its diff cannot hash the positions
 //! of its outputs. They have a hash of their own, which a block updates after its last diff.
 
+use std::iter;
 use std::sync::Arc;
 
 use foldhash::HashSet;
@@ -10,7 +11,12 @@ use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::LatticeHash;
 
 use super::{LedgerDiff, LedgerState};
-use crate::OutputReference;
+use crate::{OutputReference, parallel};
+
+/// Hashing this many takes about half a millisecond, which pays for waking a thread.
+const MIN_UPDATES_PER_THREAD: usize = 1_024;
+/// The same with a lookup for each.
+const MIN_LOOKUPS_PER_THREAD: usize = 256;
 
 /// The height of a block and the index of a transaction in it. It orders transactions as the chain does.
 pub type Position = [u8; 8];
@@ -83,7 +89,7 @@ impl LedgerState {
 
     /// Returns the position of the transaction that created an unspent output, if it is known.
     pub fn get_position(&self, reference: &OutputReference) -> Option<Position> {
-        let position = self.utxo.get_view().get_position(reference)?;
+        let position = (self.utxo.get_view().get_positions(&[*reference])).pop()??;
         (!self
             .get_unpositioned_heights()
             .contains(&get_height(position)))
@@ -101,21 +107,34 @@ impl LedgerState {
             (self.position_hash).get_or_insert_with(|| Arc::new(PositionHash::new(height))),
         );
         let mut spent = HashSet::from_iter(diffs.clone().flat_map(|diff| diff.inputs()));
-        let mut first_position = get_position(height, 0);
+        let (mut created, mut first_position) = (Vec::new(), get_position(height, 0));
         for diff in diffs {
             for (index, reference, _) in diff.iter_outputs() {
                 if !spent.remove(&reference) {
-                    hash.insert(&reference, advance_position(first_position, index));
+                    created.push((reference, advance_position(first_position, index)));
                 }
             }
             first_position = advance_position(first_position, diff.transaction_ids().len());
         }
-        let view = parent.utxo.get_view();
-        // The hash does not depend on the order of its updates.
-        for reference in spent {
-            if let Some(position) = view.get_position(reference) {
-                hash.remove(reference, position);
+        let (view, start_height) = (parent.utxo.get_view(), hash.start_height);
+        let insertions = parallel::map_slices(&created, MIN_UPDATES_PER_THREAD, |outputs| {
+            let mut part = PositionHash::new(start_height);
+            for (reference, position) in outputs {
+                part.insert(reference, *position);
             }
-        }
+            vec![part.hash]
+        });
+        // The hash does not depend on the order of its updates.
+        let spent = Vec::from_iter(spent.into_iter().copied());
+        let removals = parallel::map_slices(&spent, MIN_LOOKUPS_PER_THREAD, |references| {
+            let mut part = PositionHash::new(start_height);
+            for (reference, position) in iter::zip(references, view.get_positions(references)) {
+                if let Some(position) = position {
+                    part.remove(reference, position);
+                }
+            }
+            vec![part.hash]
+        });
+        (insertions.chain(removals)).for_each(|part| hash.hash.add(&part));
     }
 }

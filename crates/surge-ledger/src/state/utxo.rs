@@ -195,19 +195,39 @@ impl UtxoView {
         }
     }
 
-    /// Returns the position of an output that is known to be unspent.
-    #[expect(clippy::indexing_slicing, reason = "the two lists are parallel")]
-    pub fn get_position(&self, reference: &OutputReference) -> Option<Position> {
-        let key = FilterKey::new(reference);
-        let mut layers =
-            (self.diffs.iter().enumerate()).filter(|(_, diff)| diff.get_filter().may_contain(key));
-        let layered = layers.find_map(|(layer_index, diff)| {
-            Some(advance_position(
-                self.first_positions[layer_index],
-                diff.find_creator_index(reference)?,
-            ))
-        });
-        layered.or_else(|| self.base.get_position(reference))
+    /// Returns the position of each of `references`, which are known to be unspent.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the lists of layers are parallel, and `positions` has one element per reference"
+    )]
+    pub fn get_positions(&self, references: &[OutputReference]) -> Vec<Option<Position>> {
+        let mut positions = vec![None; references.len()];
+        for (layer_index, index) in self.probe_filters(references) {
+            positions[index] = positions[index].or_else(|| {
+                let offset = self.diffs[layer_index].find_creator_index(&references[index])?;
+                Some(advance_position(self.first_positions[layer_index], offset))
+            });
+        }
+        iter::zip(references, positions)
+            .map(|(reference, position)| position.or_else(|| self.base.get_position(reference)))
+            .collect()
+    }
+
+    /// Returns the index of each layer, newest first, with that of each of `references` that it may affect.
+    fn probe_filters(&self, references: &[OutputReference]) -> Vec<(usize, usize)> {
+        let mut keys = Vec::from_iter(references.iter().map(FilterKey::new).zip(0usize..));
+        // Each filter is then read in ascending order, which the processor prefetches.
+        keys.sort_unstable_by_key(|(key, _)| key.position());
+        let mut matches = Vec::with_capacity(references.len());
+        for (layer_index, diff) in self.diffs.iter().enumerate() {
+            let filter = diff.get_filter();
+            for &(key, index) in &keys {
+                if filter.may_contain(key) {
+                    matches.push((layer_index, index));
+                }
+            }
+        }
+        matches
     }
 
     pub fn is_spent_by_layer(&self, reference: &OutputReference) -> bool {
@@ -226,23 +246,12 @@ impl UtxoView {
     /// Returns [`Self::get_output`] for each of `references`, with overlapping cache misses.
     #[expect(
         clippy::indexing_slicing,
-        reason = "`keys` and `effects` have one element per reference"
+        reason = "the indexes are those of layers and of references"
     )]
     pub fn get_outputs(&self, references: &[OutputReference]) -> Vec<Option<Output>> {
-        let mut keys = Vec::from_iter(references.iter().map(FilterKey::new).zip(0usize..));
-        // Each filter is then read in ascending order, which the processor prefetches.
-        keys.sort_unstable_by_key(|(key, _)| key.position());
-        let mut matches = Vec::with_capacity(references.len());
-        for diff in &self.diffs {
-            let filter = diff.get_filter();
-            for &(key, index) in &keys {
-                if filter.may_contain(key) {
-                    matches.push((diff, index));
-                }
-            }
-        }
         let mut effects = vec![None; references.len()];
-        for (diff, index) in matches {
+        for (layer_index, index) in self.probe_filters(references) {
+            let diff = &self.diffs[layer_index];
             effects[index] = effects[index].or_else(|| diff.get_effect(&references[index]));
         }
         let unaffected = iter::zip(references, &effects).filter(|(_, effect)| effect.is_none());

@@ -204,7 +204,8 @@ fn a_large_batch_has_one_result_for_every_thread_count() {
             }
             group.try_for_each(|next| batch.apply(next)).unwrap();
         }
-        let (state, diff) = batch.finish();
+        let (mut state, diff) = batch.finish();
+        state.hash_positions(&chain.state, [&diff].into_iter());
         (state.state_hash(), codec::encode(&*diff))
     };
     let expected = apply_transactions(None);

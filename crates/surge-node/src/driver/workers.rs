@@ -24,11 +24,15 @@ pub fn spawn_workers<'scope>(
     scope: &'scope Scope<'scope, '_>,
     core_count: usize,
 ) -> io::Result<Vec<Sender<Job>>> {
-    let helpers = spawn_helpers(core_count)?;
+    let ledger_helpers = spawn_helpers(WorkerPool::Ledger, core_count)?;
     let spawn_worker = |pool: WorkerPool| {
         let (sender, jobs) = mpsc::channel();
-        // A block must not queue behind an EB at the helpers.
-        let helpers = helpers.clone().filter(|_| pool == WorkerPool::Ledger);
+        let helpers = match pool {
+            // A block must not queue behind an EB, so it has helpers of its own.
+            WorkerPool::Block => spawn_helpers(pool, core_count)?,
+            WorkerPool::Ledger => ledger_helpers.clone(),
+            WorkerPool::Vote | WorkerPool::Bulk => None,
+        };
         name_thread(&format!("{pool}-worker")).spawn_scoped(scope, move || {
             surge_storage::lower_thread_priority(pool.get_nice_value());
             parallel::set_thread_pool(helpers);
@@ -40,20 +44,18 @@ pub fn spawn_workers<'scope>(
     pools.into_iter().map(spawn_worker).collect()
 }
 
-/// Returns the threads among which a ledger worker divides a large EB. One core remains for the rest.
-fn spawn_helpers(core_count: usize) -> io::Result<Option<Arc<ThreadPool>>> {
+/// Returns the threads among which a worker of `pool` divides a large job. One core remains for the rest.
+fn spawn_helpers(pool: WorkerPool, core_count: usize) -> io::Result<Option<Arc<ThreadPool>>> {
     let thread_count = core_count.saturating_sub(1).min(MAX_HELPER_COUNT);
     if thread_count < 2 {
         return Ok(None);
     }
-    let pool = ThreadPoolBuilder::new()
+    let helpers = ThreadPoolBuilder::new()
         .num_threads(thread_count)
-        .thread_name(|_| "ledger-helper".into())
-        .start_handler(|_| {
-            surge_storage::lower_thread_priority(WorkerPool::Ledger.get_nice_value())
-        })
+        .thread_name(move |_| format!("{pool}-helper"))
+        .start_handler(move |_| surge_storage::lower_thread_priority(pool.get_nice_value()))
         .build();
-    Ok(Some(pool.map_err(io::Error::other)?.into()))
+    Ok(Some(helpers.map_err(io::Error::other)?.into()))
 }
 
 fn run_jobs(shared: &Shared, jobs: Receiver<Job>) {
