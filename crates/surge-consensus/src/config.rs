@@ -177,10 +177,14 @@ impl ChainConfig {
 
     /// Returns the least age at which a pool votes for an announcement whose anchor has `parameters`.
     pub fn get_min_vote_age_ms(&self, parameters: &Parameters) -> u64 {
+        let (timing, delta_ms) = (self.get_timing(parameters), self.get_delta_ms(parameters));
         match self.is_wait_from_receipt(parameters) {
-            true if parameters.rules().has_short_wait => self.get_delta_ms(parameters),
-            true => self.get_delta_ms(parameters).saturating_mul(2),
-            false => self.get_timing(parameters).get_equivocation_wait_ms(),
+            // A Δ below half of L_hdr keeps a margin, in case it is less than one crossing of the network.
+            true if parameters.rules().has_short_wait => {
+                (timing.header_diffusion_ms / 2).clamp(delta_ms, delta_ms.saturating_mul(2))
+            }
+            true => delta_ms.saturating_mul(2),
+            false => timing.get_equivocation_wait_ms(),
         }
     }
 

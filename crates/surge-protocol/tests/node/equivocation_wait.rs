@@ -58,6 +58,8 @@ fn valid_eb_earns_one_vote_after_the_equivocation_wait() {
         // The second probe follows the wait by one tick, and the vote follows its reply by another.
         (ChainRule::Pipelined, ProtocolVersion::V5, 125, 0, 700),
         (ChainRule::Pipelined, ProtocolVersion::V5, 125, 1_000, 1_700),
+        (ChainRule::Pipelined, ProtocolVersion::V5, 75, 0, 500),
+        (ChainRule::Pipelined, ProtocolVersion::V5, 25, 0, 250),
         (ChainRule::Pipelined, ProtocolVersion::V5, 250, 0, 3_000),
         (ChainRule::Pipelined, ProtocolVersion::V4, 125, 0, 1_250),
         (ChainRule::Pipelined, ProtocolVersion::V4, 125, 1_000, 2_250),
