@@ -19,6 +19,9 @@ pub struct BlockDelays {
     pub faulty: Vec<Duration>,
     /// The difference between honest clocks that the delays do not already include.
     pub clock_error: Duration,
+    /// The mean slots by which a block followed the first honest election that its parent permitted.
+    /// It covers what the delays of winning blocks omit: those that were too slow to win, or never forged.
+    pub mean_lost_slots: f64,
 }
 
 impl BlockDelays {
@@ -68,7 +71,10 @@ pub fn compute_stake_bound(
     let (mut low, mut high) = (0.0, 0.5);
     for _ in 0..BISECTION_STEP_COUNT {
         let stake = f64::midpoint(low, high);
-        match compute_wait_slots(stake) > compute_wait_slots(1.0 - stake) + lost_slots {
+        let honest_wait_slots = compute_wait_slots(1.0 - stake);
+        // A lost election costs a wait for the next leader, which is longer without the adversary's.
+        let measured_slots = delays.mean_lost_slots * honest_wait_slots / compute_wait_slots(1.0);
+        match compute_wait_slots(stake) > honest_wait_slots + lost_slots.max(measured_slots) {
             true => low = stake,
             false => high = stake,
         }

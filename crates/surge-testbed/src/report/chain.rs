@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::{
     Percentiles, backfill,
+    lost_slots::list_lost_slot_counts,
     recovery::{Recovery, list_recoveries},
     stake_bound::{compute_stake_bound, list_forging_delays_ms},
     statistics::{compute_ratio, convert_to_load_time_s},
@@ -85,6 +86,9 @@ pub struct BlockFigures {
     /// Until 95% of honest online stake would forge on it, or on a block that permits as early a
     /// child: from its slot if it is honest, and otherwise from its first honest adoption.
     pub forging_delay_ms: Option<RunTime>,
+    /// From the first election of an honest online pool that its parent permitted, until its own slot.
+    /// A faulty parent counts from its first honest adoption. `None` after epoch 0.
+    pub lost_slot_count: Option<u64>,
 }
 
 /// One fault and the recovery from it.
@@ -253,6 +257,20 @@ impl<'a> Analysis<'a> {
         recoveries.any(|recovery| recovery.has_delayed(start_ms, end_ms))
     }
 
+    /// Whether `node` had an outage at `time_ms` or within the next second, or still recovered from one.
+    pub fn is_in_outage(&self, node: usize, time_ms: RunTime) -> bool {
+        self.recoveries[node].iter().any(|recovery| {
+            recovery.fault.start_ms <= time_ms + 1_000
+                && (recovery.converged_ms).is_none_or(|converged_ms| time_ms <= converged_ms)
+        })
+    }
+
+    /// Returns when the first honest node adopted the winning block at `height`.
+    pub fn find_first_adoption_time(&self, height: u64) -> Option<RunTime> {
+        let nodes = self.honest_nodes.iter();
+        (nodes.filter_map(|&node| self.timeline.get_adoption_time(node, height))).min()
+    }
+
     pub fn is_honest_block(&self, point: &BlockPoint) -> bool {
         let replayed = self.record.replayed_blocks.get(point.height as usize - 1);
         replayed.is_none_or(|replayed| self.plan.is_honest_pool(replayed.issuer))
@@ -261,12 +279,14 @@ impl<'a> Analysis<'a> {
     fn describe_blocks(&self) -> Vec<BlockFigures> {
         let body_sizes = sum_body_bytes(self.record, |_, _| true);
         let forging_delays_ms = list_forging_delays_ms(self);
+        let lost_slot_counts = list_lost_slot_counts(self);
         let describe_block = |ChainBlock { point, .. }: &ChainBlock| BlockFigures {
             forged_s: convert_to_load_time_s(self.plan.get_slot_start_ms(point.slot)),
             body_bytes: body_sizes[point.height as usize - 1],
             adoption_ms: self.compute_adoption_delay_ms(point),
             is_honest: self.is_honest_block(point),
             forging_delay_ms: forging_delays_ms[point.height as usize - 1],
+            lost_slot_count: lost_slot_counts[point.height as usize - 1],
         };
         self.record.chain.iter().map(describe_block).collect()
     }

@@ -6,6 +6,7 @@ mod chain;
 mod expectations;
 mod html;
 mod load;
+mod lost_slots;
 mod metrics;
 mod periods;
 mod phases;

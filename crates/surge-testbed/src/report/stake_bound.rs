@@ -28,7 +28,9 @@ pub(super) fn compute_stake_bound(
         if record.mode == Mode::Simulation {
             delays.clock_error = MAX_CLOCK_OFFSET;
         }
+        let mut lost_slot_counts = Vec::new();
         for (block, _) in blocks {
+            lost_slot_counts.extend(block.lost_slot_count);
             let samples = if block.is_honest {
                 &mut delays.honest
             } else {
@@ -40,6 +42,8 @@ pub(super) fn compute_stake_bound(
                     .map(|delay_ms| Duration::from_millis(delay_ms.into())),
             );
         }
+        delays.mean_lost_slots =
+            lost_slot_counts.iter().sum::<u64>() as f64 / lost_slot_counts.len().max(1) as f64;
         surge_consensus::compute_stake_bound(&timing, plan.slot_length_ms(), &delays)
     });
     bounds.reduce(f64::min)
@@ -47,12 +51,7 @@ pub(super) fn compute_stake_bound(
 
 /// Returns [`BlockFigures::forging_delay_ms`] of each winning block.
 pub(super) fn list_forging_delays_ms(analysis: &Analysis) -> Vec<Option<RunTime>> {
-    let Analysis {
-        plan,
-        record,
-        timeline,
-        ..
-    } = *analysis;
+    let Analysis { plan, record, .. } = *analysis;
     let executions = record.nodes.iter().flat_map(iter_executions);
     let points = executions.map(|(point, _)| (point.hash, point)).collect();
     let are_honest = Vec::from_iter(
@@ -68,9 +67,7 @@ pub(super) fn list_forging_delays_ms(analysis: &Analysis) -> Vec<Option<RunTime>
         let forged_ms = plan.get_slot_start_ms(point.slot);
         let start_ms = match are_honest[index] {
             true => forged_ms,
-            false => (analysis.honest_nodes.iter())
-                .filter_map(|&node| timeline.get_adoption_time(node, point.height))
-                .min()?,
+            false => analysis.find_first_adoption_time(point.height)?,
         };
         let get_time_ms = |node: usize| Some(ready_times_ms[node][index]);
         let mut times = analysis

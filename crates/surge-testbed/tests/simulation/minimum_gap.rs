@@ -1,6 +1,9 @@
 //! Chains with a minimum gap, and a change to one under load.
 
-use crate::run::{Run, describe_fault, describe_surge};
+use crate::{
+    run::{Run, describe_fault, describe_surge},
+    slow_links::iter_runs,
+};
 
 /// Epochs of 60 s. Version 5 applies 105 s after the start of the load, and the gap at 165 s.
 const TIMING_CHANGE: &str = "
@@ -109,4 +112,17 @@ fn body_that_one_node_receives_reaches_the_winning_chain() {
     let run = run_attack("hidden_bodies");
     run.assert_counted("equivocations_total", None);
     assert!(count_faulty_blocks(&run) > 0);
+}
+
+#[test]
+fn stake_bound_counts_honest_blocks_that_are_too_slow_to_win() {
+    let [fast, slow] = [0, 3_000].map(|sync_ms| {
+        let fault = describe_fault("slow_disk", 4..5, 0..90);
+        let load = describe_surge(5, 90).replace("tx_per_s = 4", "tx_per_s = 0.1");
+        let text = format!("drain_timeout_s = 1\n[chain]\n{GAP}{load}{fault}sync_ms = {sync_ms}");
+        let (_, report) = iter_runs(&text, 1, |_| {}).next().unwrap();
+        report.chain.stake_bound.unwrap()
+    });
+    // With a fifth of the leaders useless, 44% of stake grows as fast as the rest.
+    assert!(fast > 0.499 && slow < 0.48, "{fast}, {slow}");
 }
