@@ -17,8 +17,8 @@ pub(super) const CONVERGENCE_TIMEOUT_MS: RunTime = 60_000;
 /// fault: one until the next vote, and one each to nominate, justify and finalize.
 const CONFIRMATION_TIMEOUT_ROUNDS: u64 = 6;
 /// A pool votes only for blocks that it has executed, and shorter rounds do not shorten its execution
-/// lag. In a run with a CPU shortage, they therefore count as this long.
-const MIN_STARVED_ROUND_MS: u64 = 5_000;
+/// lag. During a CPU shortage, and for as long after it, the timeout is therefore at least this.
+const MIN_STARVED_TIMEOUT_MS: RunTime = 30_000;
 
 pub(super) fn check_liveness(
     history: &History,
@@ -119,17 +119,24 @@ fn check_confirmation_delay(
     findings: &mut Findings,
 ) {
     let timeline = &history.timelines[node];
-    let is_starved = (history.record.faults.iter()).any(|fault| fault.kind == FaultKind::SlowCpu);
     let round_ms = (history.get_timing(u64::MAX).checkpoint_round_ms)
-        .max(history.consensus.checkpoint_round_ms)
-        .max(MIN_STARVED_ROUND_MS * u64::from(is_starved));
+        .max(history.consensus.checkpoint_round_ms);
     let timeout_ms = (CONFIRMATION_TIMEOUT_ROUNDS * round_ms) as RunTime;
     let start_ms = period.start + compute_recovery_ms(history, node, period.start, timeout_ms);
     for (state, span) in timeline.iter_states(start_ms..period.end.saturating_sub(timeout_ms)) {
         let deep_height = state
             .common_height
             .saturating_sub(history.get_timing(state.common_height).confirmation_depth);
+        let is_starved = history.record.faults.iter().any(|fault| {
+            fault.kind == FaultKind::SlowCpu
+                && fault.start_ms <= span.start + timeout_ms
+                && span.start <= fault.end_ms.saturating_add(MIN_STARVED_TIMEOUT_MS)
+        });
+        let timeout_ms = timeout_ms.max(MIN_STARVED_TIMEOUT_MS * RunTime::from(is_starved));
         let deadline_ms = span.start + timeout_ms;
+        if deadline_ms > period.end {
+            continue;
+        }
         let confirmed_height = timeline.get_state(deadline_ms).max_confirmed_height;
         if confirmed_height < deep_height {
             let newest_state = timeline.get_newest_possible_state(deadline_ms);
