@@ -17,6 +17,8 @@ use crate::{ChainView, Effects, PeerId, Priority};
 pub(super) const MAX_FLOODED_HEADERS_PER_ELECTION: usize = 2;
 /// Headers per peer that wait for their slot to begin on the local clock.
 const MAX_EARLY_HEADER_COUNT: usize = 4;
+/// A request for a shallow fork ignores this limit. Otherwise two peers that never answer would delay
+/// each new block whose parent was not flooded, at every hop.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 2;
 
 /// What the node knows about each peer's chain.
@@ -322,13 +324,13 @@ impl HeaderSync {
         let now = effects.now;
         let is_in_flight =
             |state: &&PeerChain| state.is_awaiting_response && state.next_request_time > now;
-        if self.peers.values().filter(is_in_flight).count() >= MAX_CONCURRENT_REQUEST_COUNT {
-            return;
-        }
+        let is_at_limit =
+            self.peers.values().filter(is_in_flight).count() >= MAX_CONCURRENT_REQUEST_COUNT;
         let due_peers = self
             .peers
             .iter_mut()
-            .filter(|(_, state)| state.next_request_time <= now);
+            .filter(|(_, state)| state.next_request_time <= now)
+            .filter(|(_, state)| !is_at_limit || state.is_on_shallow_fork(view));
         let request = due_peers
             .filter_map(|(&peer, state)| {
                 Some((

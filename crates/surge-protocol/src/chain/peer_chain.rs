@@ -1,7 +1,9 @@
 //! What the node knows about one peer's chain, and which of its headers to request next.
 
+use std::collections::BTreeSet;
+
 use surge_consensus::{Header, Height, Timestamp};
-use surge_ledger::Slot;
+use surge_ledger::{PoolId, Slot};
 
 use super::{
     ChainMessage, ChainPoint, MAX_HEADER_BATCH_COUNT,
@@ -13,6 +15,10 @@ use crate::{ChainView, limits::ChainLimits};
 const MAX_LOOKAHEAD_HEIGHT: Height = 1_024;
 /// Most forks are shallow, so a first request starts only this far below the tip.
 const SHALLOW_FORK_DEPTH: Height = 2;
+/// Covers a new block, an unknown parent, and the blocks that a busy node has not executed yet.
+const MAX_NEAR_DISTANCE: Height = 8;
+/// Covers the elections within two gaps.
+const MAX_SURPLUS_ELECTION_COUNT: usize = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct PeerChain {
@@ -27,8 +33,9 @@ pub(super) struct PeerChain {
     /// The header after `cursor` needs a stake snapshot that only applying `cursor` gives.
     pub is_beyond_horizon: bool,
     pub is_awaiting_response: bool,
-    /// Slot of the newest election for which the peer added a childless header beyond the first two.
-    surplus_header_slot: Slot,
+    /// The newest elections, with their heights, for which the peer added a childless header beyond
+    /// the first two. Under a minimum gap, an honest peer can switch to an earlier slot.
+    surplus_elections: BTreeSet<(Slot, PoolId, Height)>,
     pub next_request_time: Timestamp,
     pub early_headers: Vec<Header>,
 }
@@ -54,15 +61,28 @@ impl PeerChain {
                 break;
             }
             let adopted = iter_rivals().filter(|other| tree.is_adopted(&other.hash()));
-            if last.slot > self.surplus_header_slot
-                && adopted.count() < MAX_FLOODED_HEADERS_PER_ELECTION
-            {
-                self.surplus_header_slot = last.slot;
+            if adopted.count() < MAX_FLOODED_HEADERS_PER_ELECTION && self.try_add_surplus(last) {
                 break;
             }
             headers = ancestors;
         }
         headers
+    }
+
+    /// Returns whether the election of `header` is neither recorded nor older than all that are kept.
+    fn try_add_surplus(&mut self, header: &Header) -> bool {
+        let election = (header.slot, header.issuer(), header.height);
+        let elections = &mut self.surplus_elections;
+        elections.insert(election)
+            && (elections.len() <= MAX_SURPLUS_ELECTION_COUNT
+                || elections.pop_first() != Some(election))
+    }
+
+    /// Returns whether a response of a few headers would reach the peer's newest block.
+    pub fn is_on_shallow_fork(&self, view: &ChainView) -> bool {
+        let is_near =
+            |target: ChainPoint| target.height.abs_diff(view.tip().height) <= MAX_NEAR_DISTANCE;
+        !self.is_deep_fork && self.target.is_some_and(is_near)
     }
 
     pub fn plan_request(

@@ -64,6 +64,8 @@ pub struct Harness {
     /// The endorsement messages that the node sent and the scripted peer did not answer.
     pub endorsement_messages: Vec<(PeerId, EndorsementMessage)>,
     pub peer: PeerId,
+    /// These never answer a request for headers.
+    pub silent_peers: Vec<PeerId>,
     /// Serves the scripted peer's data.
     server: Diffusion,
     server_effects: Effects,
@@ -152,6 +154,7 @@ impl Harness {
             last_ticket: WriteTicket::default(),
             answers_probes: true,
             endorsement_messages: Vec::new(),
+            silent_peers: Vec::new(),
             edit_reply: Some,
             peer: PeerId(0),
             branch_length: 0,
@@ -501,7 +504,7 @@ impl Harness {
                     }),
                 peer,
                 ..
-            } => {
+            } if !self.silent_peers.contains(&peer) => {
                 let get_parent = |header: &&Header| self.served_headers.get(&header.parent_hash);
                 let ancestry = std::iter::successors(self.served_headers.get(&target), get_parent);
                 let mut headers: Vec<_> = ancestry

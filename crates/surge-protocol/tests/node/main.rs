@@ -23,5 +23,6 @@ mod required_blocks;
 mod restart;
 mod snapshot_sync;
 mod sync_status;
+mod unflooded_headers;
 mod voting;
 mod voting_conditions;

@@ -130,6 +130,7 @@ fn create_behavior(fault: &FaultRecord) -> Option<Box<dyn Behavior>> {
         FaultKind::LateRelease => Box::new(Siblings::new(SiblingMode::Late)),
         FaultKind::LateFullRelease => Box::new(Siblings::new(SiblingMode::LateFull)),
         FaultKind::HiddenBodies => Box::new(Siblings::new(SiblingMode::HiddenBody)),
+        FaultKind::DistinctVersions => Box::new(Siblings::new(SiblingMode::DistinctVersions)),
         FaultKind::Spam => Box::new(spam::Spam::default()),
         FaultKind::UnseenBodies => Box::new(UnseenBodies {
             is_void: false,

@@ -38,6 +38,9 @@ pub enum SiblingMode {
     /// A full child of the tip that one peer gets, after two flooded headers without bodies. Other
     /// nodes learn of it only hop by hop, from their peers' tips.
     HiddenBody,
+    /// Another small child of the tip for each peer, after two flooded headers without bodies. Most
+    /// nodes then lack the parent of the next honest block.
+    DistinctVersions,
 }
 
 pub struct Siblings {
@@ -156,7 +159,9 @@ impl Siblings {
         }
         let (tip, timing) = (self.tip.clone()?, context.get_timing());
         let (parent_hash, parent_slot, height) = match self.mode {
-            SiblingMode::HiddenBody => (tip.hash(), tip.slot, tip.height + 1),
+            SiblingMode::HiddenBody | SiblingMode::DistinctVersions => {
+                (tip.hash(), tip.slot, tip.height + 1)
+            }
             _ => (
                 tip.parent_hash,
                 *self.adopted_slots.get(&tip.parent_hash)?,
@@ -191,7 +196,7 @@ impl Siblings {
             let body = create_full_body(context, slot)?;
             let (header, body) = sign_block(context, body)?;
             match self.mode {
-                SiblingMode::HiddenBody => {
+                SiblingMode::HiddenBody | SiblingMode::DistinctVersions => {
                     context.broadcast_message(Priority::Control, ChainMessage::Header(header))
                 }
                 _ => self.release_block(context, header, &body),
@@ -207,6 +212,19 @@ impl Siblings {
             context.send_message(recipient, Priority::Control, message);
             context.count_action("hidden_body");
         }
+        if self.mode == SiblingMode::DistinctVersions {
+            for peer in Vec::from_iter(context.peer_salts.keys().copied()) {
+                let transaction = context.rng.next_u64().to_le_bytes().to_vec();
+                let body = BlockBody::new(Vec::new(), vec![transaction.into()]);
+                let (header, body) = sign_block(context, body)?;
+                let (key, tip) = (ObjectKey::Body(header.hash()), (&header).into());
+                self.server.insert_object(key, body.bytes().clone());
+                context.send_message(peer, Priority::Control, ChainMessage::Tip(tip));
+                context.send_message(peer, Priority::Control, ChainMessage::Header(header));
+                self.server.offer_object(context, peer, key);
+            }
+            context.count_action("distinct_versions");
+        }
         Some(())
     }
 
@@ -218,7 +236,7 @@ impl Siblings {
         tip: &Header,
     ) -> Option<Slot> {
         let release_age_slots = match self.mode {
-            SiblingMode::Flood | SiblingMode::HiddenBody => {
+            SiblingMode::Flood | SiblingMode::HiddenBody | SiblingMode::DistinctVersions => {
                 return self.elections.keys().next().copied();
             }
             SiblingMode::Late if timing.has_gap() => timing.min_gap_slots * 5 / 8,

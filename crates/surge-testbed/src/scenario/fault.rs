@@ -74,6 +74,8 @@ pub enum FaultKind {
     LateFullRelease,
     /// The targets sign three full bodies per election, and serve only the unflooded one, to one peer.
     HiddenBodies,
+    /// The targets give each peer another version of their block.
+    DistinctVersions,
     /// The targets flood their peers with useless messages.
     Spam,
     /// The targets' clocks are offset by `skew_ms`.
