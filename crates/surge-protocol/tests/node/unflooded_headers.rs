@@ -56,7 +56,10 @@ fn adopts_child_in_time(liar_count: usize) -> bool {
     let mut harness = create_harness();
     let versions = forge_versions(&harness, 0);
     flood_decoys(&mut harness, &versions);
-    let parent = (harness.network.apply_block(&harness.get_tip(), &versions[2])).unwrap();
+    let parent = (harness
+        .network
+        .apply_block(&harness.get_tip(), &versions[2]))
+    .unwrap();
     let child = harness.forge_block(&parent, BlockContent::default());
     harness.run_until(harness.network.config.get_slot_start(child.header.slot));
     for index in 0..liar_count {
