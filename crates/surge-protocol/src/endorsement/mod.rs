@@ -87,8 +87,8 @@ pub(crate) struct Endorsement {
     has_overdue_eb: bool,
     /// Most uncertified bundle bytes of a branch that this pool extends, while the quorum is short of CPU time.
     pub validation_window: Option<u64>,
-    /// The rate at which the quorum certifies a backlog, relative to that of this node's link, while voters are behind.
-    pub capacity_fraction: Option<f64>,
+    /// The rate at which the quorum certifies a backlog, relative to that of this node's link.
+    pub capacity_fraction: f64,
     /// Whether the last certificate came after the end of its route.
     are_votes_polled: bool,
     /// The node votes for no announcement whose slot began at or before this time.
@@ -134,7 +134,7 @@ impl Endorsement {
             view,
             has_overdue_eb: false,
             validation_window: None,
-            capacity_fraction: None,
+            capacity_fraction: 1.0,
             are_votes_polled: false,
             equivocations: EquivocationDetector::default(),
             traffic: TrafficModel::default(),

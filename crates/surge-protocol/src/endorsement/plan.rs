@@ -314,9 +314,10 @@ impl Endorsement {
             .sum();
         let max_eb_bytes = self.validation_window.unwrap_or(u64::MAX) / 2;
         // A voter that lacks the whole branch, as after an outage, must fetch it before the deadline.
-        let free_bytes = match (self.config.chain_rule, self.capacity_fraction) {
-            (ChainRule::Pipelined, Some(fraction)) if self.validation_window.is_none() => {
-                let max_bytes = (self.limits.max_announced_bytes as f64 * fraction) as u64;
+        let free_bytes = match self.config.chain_rule {
+            ChainRule::Pipelined if self.validation_window.is_none() => {
+                let max_bytes =
+                    (self.limits.max_announced_bytes as f64 * self.capacity_fraction) as u64;
                 (max_bytes / 2 * 3).saturating_sub(uncertified_bytes)
             }
             _ => u64::MAX,

@@ -65,6 +65,8 @@ pub(super) struct LaneMonitor {
     outage_duration: Duration,
     /// The longest time for which the bundles that waited for the quorum may still drain.
     recovery_time: Duration,
+    /// Whether the current outage is so long that its queue would delay new transactions for minutes.
+    leaves_backlog: bool,
     uncertified_bytes: u64,
     /// The bundles that were sealed before this time are certified or skipped.
     drain_horizon: Timestamp,
@@ -94,6 +96,7 @@ impl LaneMonitor {
             state: LaneState::Working,
             outage_duration: Duration::ZERO,
             recovery_time: Duration::ZERO,
+            leaves_backlog: false,
             uncertified_bytes: 0,
             drain_horizon: now,
             certified_age: Duration::ZERO,
@@ -112,6 +115,10 @@ impl LaneMonitor {
 
     pub fn state(&self) -> LaneState {
         self.state
+    }
+
+    pub fn leaves_backlog(&self) -> bool {
+        self.leaves_backlog
     }
 
     pub fn resume_time(&self) -> Timestamp {
@@ -187,6 +194,8 @@ impl LaneMonitor {
             false if is_quorum_lost => LaneState::LongOutage,
             _ => LaneState::Working,
         };
+        self.leaves_backlog = self.state != LaneState::Working
+            && (self.leaves_backlog || self.recovery_time > 2 * delay);
         self.outage_duration = match self.state {
             LaneState::Outage => self.outage_duration + interval,
             LaneState::LongOutage => self.outage_duration,

@@ -536,10 +536,13 @@ impl LocalTransactions {
         (self.index.queues_by_age[class as usize].values()).filter_map(|id| self.get_entry(id))
     }
 
-    /// Moves every queued transaction to the backlog.
-    pub fn extend_backlog(&mut self) {
+    /// Moves the queued transactions that were admitted before `slot` to the backlog.
+    pub fn extend_backlog(&mut self, slot: Slot) {
         for class in [QueueClass::New, QueueClass::Dependent] {
-            while let Some(&id) = self.index.queues_by_age[class as usize].values().next() {
+            while let Some(head) = self.get_queue_head(QueueOrder::Age(class))
+                && head.admitted_slot < slot
+            {
+                let id = head.transaction.id();
                 self.set_class(id, QueueClass::Backlog);
             }
         }

@@ -567,15 +567,10 @@ impl Mempool {
         (lane.slow_quorum.is_quorum_slow()).then(|| lane.get_window_bytes() as u64)
     }
 
-    /// Returns the lane's capacity relative to that of the links and the byte budget, if voters are
-    /// likely to lack bundles that this node has.
-    pub fn get_capacity_fraction(&self) -> Option<f64> {
+    /// Returns the lane's capacity relative to that of the links and the byte budget.
+    pub fn get_capacity_fraction(&self) -> f64 {
         let lane = &self.flow.lane;
-        let fraction = lane.get_capacity() / lane.limits().release_bytes_per_s as f64;
-        let is_behind =
-            lane.state() != lane::LaneState::Working || lane.is_late() && !lane.is_paused();
-        // Voters fetch a small backlog in time, so a limit would only prolong it.
-        (is_behind && lane.has_long_backlog()).then_some(fraction)
+        lane.get_capacity() / lane.limits().release_bytes_per_s as f64
     }
 
     /// Returns the next bundle that this node has sealed.

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::Timestamp;
-use surge_ledger::{TransactionId, VerifiedTransaction};
+use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
 
 use super::{
     MAINTENANCE_INTERVAL, Mempool, PROPAGATION_DELAY,
@@ -73,8 +73,11 @@ impl Mempool {
                 self.forward_transaction(effects, &transaction);
             }
         }
-        if has_outage {
-            self.local.extend_backlog();
+        if self.flow.lane.leaves_backlog() {
+            // The newest may still be certified without a wait, because the outage can end at any time.
+            let max_age = self.flow.limits().certification_delay;
+            let slot = self.get_past_slot(effects.now, max_age);
+            self.local.extend_backlog(slot);
         }
         self.forwarder.flush_batches(effects);
         // Like admission and like the peers, it follows the clock and not the tip.
@@ -88,8 +91,7 @@ impl Mempool {
 
     /// Lists the backlog, and the transactions that have waited so long that their clients may send copies.
     pub(super) fn publish_backlog(&mut self, now: Timestamp) {
-        let max_slot = (self.config.get_slot(now))
-            .saturating_sub(self.config.count_slots(LISTING_AGE.as_millis() as u64));
+        let max_slot = self.get_past_slot(now, LISTING_AGE);
         let old_entries = [QueueClass::Dependent, QueueClass::New].map(|class| {
             (self.local.iter_queue(class)).take_while(move |entry| entry.admitted_slot < max_slot)
         });
@@ -103,6 +105,10 @@ impl Mempool {
     /// Returns whether the transaction with `key` may wait behind the new ones of another node.
     pub(super) fn may_be_in_backlog(&self, key: BacklogKey) -> bool {
         self.flow.lane.may_have_backlog() && self.backlog_lists.is_listed(key)
+    }
+
+    fn get_past_slot(&self, now: Timestamp, age: Duration) -> Slot {
+        (self.config.get_slot(now)).saturating_sub(self.config.count_slots(age.as_millis() as u64))
     }
 
     /// Returns the time since the admission of `entry`.

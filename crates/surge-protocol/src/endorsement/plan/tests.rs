@@ -282,15 +282,13 @@ fn eb_is_small_enough_for_a_voter_that_lacks_all_of_it() {
 
 #[test]
 fn eb_is_smaller_while_voters_are_behind() {
-    let available_bytes = [None, Some(1.0), Some(0.5)].map(|capacity_fraction| {
+    let available_bytes = [1.0, 2.0 / 3.0, 1.0 / 3.0].map(|capacity_fraction| {
         let mut endorsement = Fixture::new().endorsement;
         endorsement.capacity_fraction = capacity_fraction;
         let config = &endorsement.config;
         let plan = endorsement.plan_block(config.get_slot_start(1), &config.initial_parameters, 1);
         plan.announcement.unwrap().available_bytes
     });
-    assert_eq!(
-        available_bytes,
-        [1, 3, 6].map(|divisor| available_bytes[0] / divisor)
-    );
+    assert!(available_bytes[0].abs_diff(available_bytes[1]) <= 3);
+    assert!(available_bytes[0].abs_diff(2 * available_bytes[2]) <= 6);
 }
