@@ -356,10 +356,14 @@ impl Mempool {
         }
         // A cheap parent delays a child, but does not get it refused.
         let level = rank.speculative_root.map_or(level, |_| rank.level);
-        let is_copy = self.backlog_lists.is_listed(compute_backlog_key(&id));
-        let wait = self.flow.check_admission(Rank { level, ..rank }, sizes);
-        // A pool has admitted it, so it is no further load.
-        let wait = wait.or(is_copy.then_some(Duration::ZERO));
+        let is_copy = !rank.is_urgent && self.backlog_lists.is_listed(compute_backlog_key(&id));
+        // A pool has admitted a copy, so it is no further load. Keys can be false, so copies have a bound.
+        let max_copy_bytes = effects.limits.mempool.max_tracked_bytes / 4;
+        let wait = match is_copy {
+            true => (sizes.get_queued_bytes(QueueClass::Copy) < max_copy_bytes)
+                .then_some(Duration::ZERO),
+            false => self.flow.check_admission(Rank { level, ..rank }, sizes),
+        };
         let verdict =
             (wait.ok_or(OVERLOADED)).and_then(|wait| self.check_ttl(now, &transaction, wait));
         // One that a bundle already carries is pending anyway, and needs no release.

@@ -3,7 +3,7 @@
 //! A client sends a transaction that stays pending to a second node. That node would take the copy for
 //! new load, so the backlog of an outage would delay new transactions and get them refused. Each pool
 //! therefore signs lists of the keys of its backlog. Peers offer them by id, so each crosses a link once.
-//! A false key only moves a transaction behind the new ones of its node.
+//! A false key moves a transaction among the copies of its node, whose size is bounded.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -103,7 +103,7 @@ struct PeerLists {
     offered_ids: VecDeque<BacklogListId>,
     /// The number of lists that the unanswered request names.
     requested_count: usize,
-    /// A peer that has sent a useless list gets no request before this time.
+    /// A peer that has omitted a list or sent a useless one gets no request before this time.
     next_request_time: Timestamp,
     served_ids: HashSet<BacklogListId>,
 }
@@ -189,7 +189,7 @@ impl BacklogLists {
             let lists = (ids.iter().take(MAX_REQUEST_LIST_COUNT))
                 .filter_map(|id| self.lists.get(id).filter(|_| served_ids.insert(*id)));
             let message = MempoolMessage::BacklogLists(lists.cloned().collect());
-            effects.send(peer, Priority::Certified, message);
+            effects.send(peer, Priority::Unreferenced, message);
         }
     }
 
@@ -207,6 +207,10 @@ impl BacklogLists {
         if lists.len() > requested_count || !lists.iter().all(|list| list.is_valid(&self.config)) {
             effects.report_violation(peer, "it sent an unrequested or invalid backlog list");
             return;
+        }
+        if lists.len() < requested_count {
+            state.offered_ids.clear();
+            state.next_request_time = effects.now + LIST_INTERVAL;
         }
         for list in lists {
             if !self.insert_list(effects.now, stake, list) {

@@ -73,6 +73,43 @@ fn copies_of_a_backlog_delay_no_new_transaction() {
 }
 
 #[test]
+fn listed_transactions_leave_memory_for_others() {
+    let network = create_slow_network();
+    let mut node = create_nodes(&network).remove(1);
+    node.effects.limits.mempool.max_tracked_bytes = 100_000;
+    let payments = create_payments(&network, 0..300);
+    let compute_key =
+        |payment: &Transaction| u32::from_be_bytes(*payment.id().as_ref().first_chunk().unwrap());
+    deliver_list(&mut node, 0, payments.iter().map(compute_key).collect());
+    assert_eq!(crate::congestion::count_admitted(&mut node, 0..300), 50);
+    node.submit_transaction(&network.create_payment(300))
+        .unwrap();
+}
+
+#[test]
+fn a_peer_that_omits_a_list_does_not_keep_it_from_the_node() {
+    let mut node = create_nodes(&create_network()).remove(1);
+    let mut requested_peers = Vec::new();
+    for _ in 0..6 {
+        for peer in [0, 2] {
+            deliver_message(&mut node, peer, MempoolMessage::OfferBacklogLists(vec![7]));
+        }
+        node.advance_seconds(1);
+        for (peer, message) in std::mem::take(&mut node.sent) {
+            if matches!(message, MempoolMessage::RequestBacklogLists(_)) {
+                requested_peers.push(peer.0);
+                deliver_message(
+                    &mut node,
+                    peer.0 as usize,
+                    MempoolMessage::BacklogLists(Vec::new()),
+                );
+            }
+        }
+    }
+    assert_eq!(requested_peers, [0, 2]);
+}
+
+#[test]
 fn only_a_pool_lists_keys_and_only_up_to_its_share() {
     let network = surge_consensus::testing::TestNetwork::new(
         surge_consensus::ChainRule::Pipelined,
