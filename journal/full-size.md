@@ -118,3 +118,7 @@ The limit without faults was 1.6 s. Milliseconds from the slot, for the median b
 **Nodes still mostly waited.** The mean stages without faults were sealing 1.00 s, diffusion 0.81 s, announcement 0.64 s, certificate 1.76 s, commit 0.91 s and execution 0.25 s. The last in floods were in the farthest region (70-81%), and the last to validate were those that waited most for a core (42%).
 
 **The collapse was the node's own.** Polled votes took 4.5 s, so few EBs were certified. Admission then [limited each EB, and learned the capacity from that limit](recovery-and-price.md#an-estimate-that-learned-from-its-own-limit). After the attack, 400 tx/s landed, on links that were later measured 38% full. The release had missed 19% under this attack, so the new admission was a regression that no run of 40 nodes had shown.
+
+## The shorter lane and the new accounts
+
+**The question.** Since that run, bundles are pushed along trees, EBs survive a change of leader, votes take three trees, credit buys no spam, and admission learns nothing. Each was tuned alone in the simulator. Together, on 600 processes, do they reach 5 s, and does a Byzantine fifth still begin a collapse? The scenario is the first five minutes of the previous one, without the hidden bodies and with the attack from 130 to 230 s.
