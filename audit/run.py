@@ -31,12 +31,12 @@ def list_phases(audit_class: type[Audit]) -> list[str]:
 
 @contextmanager
 def start_devnet(
-    binary: Path, directory: Path, options: Sequence[str]
+    binary: Path, directory: Path, options: Sequence[str], pool_count: int = POOL_COUNT
 ) -> Iterator[tuple[list[Node], Faucet]]:
     """Run the devnet in `directory`, which is created if it does not exist."""
     manifest_file = directory / "devnet.json"
     manifest_file.unlink(missing_ok=True)
-    command = [str(binary), "devnet", f"--dir={directory}", f"--nodes={POOL_COUNT}"]
+    command = [str(binary), "devnet", f"--dir={directory}", f"--nodes={pool_count}"]
     command += [f"--confirmation-depth={CONFIRMATION_DEPTH}", "--rtt-ms=50", *options]
     with ExitStack() as cleanup:
         log = cleanup.enter_context(directory.with_suffix(".log").open("w"))

@@ -63,10 +63,11 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 |---|---|---|
 | [block-relay](block-relay.md) | A body travels as chunks with parity, which two subscribed parents push for each stripe. | Current |
 | [catch-up](catch-up.md) | A returning node downloads the write set of each EB instead of its bundles. | Current |
+| [checkpoint-start](checkpoint-start.md) | A node follows certificates from committee to committee, and downloads a state that has each output's position. | Current |
 | [diffusion](diffusion.md) | Bundles are offered and requested by priority, so that each crosses a link once. | Current |
 | [link-accounts](link-accounts.md) | Each pool has an account for its waste of links, whose income pays for new bundles first. | Current |
 | [peers](peers.md) | A node without a free slot still helps a joining one, and the sides of a partition reconnect. | Current |
-| [snapshots](snapshots.md) | After a long outage, a node downloads the difference between its UTxO set and that of a final block. | Current |
+| [snapshots](snapshots.md) | After a long outage, a node downloads the difference between its UTxO set and that of a final block. | Current; its verification is superseded by [checkpoint-start](checkpoint-start.md) |
 | [transport](transport.md) | One thread drives QUIC, and chooses the connection of each packet by priority. | Current |
 
 ## Storage

@@ -231,8 +231,15 @@ impl<'a> Chain<'a> {
     pub fn find_height(&self, hash: &BlockHash) -> ApiResult<Option<Height>> {
         match (self.view.unconfirmed.iter()).find(|block| block.hash == *hash) {
             Some(block) => Ok(Some(block.height)),
-            None => Ok((self.store.get_block_height(hash)?)
-                .filter(|height| *height <= self.view.confirmed.height)),
+            None => match self.store.get_block_height(hash)? {
+                None => match (self.store.get_unlinked_history()?.iter())
+                    .find(|history| !history.heights.is_empty())
+                {
+                    Some(history) => Err(report_missing_data(history.heights.start)),
+                    None => Ok(None),
+                },
+                height => Ok(height.filter(|height| *height <= self.view.confirmed.height)),
+            },
         }
     }
 

@@ -58,6 +58,9 @@ pub struct NodeStatus {
     pub backfill_block_count: u64,
     pub tip: BlockPoint,
     pub confirmed: BlockPoint,
+    /// The committees of `confirmed`. With its height and hash, they form a new node's `trusted_checkpoint`.
+    #[schema(value_type = String)]
+    pub confirmed_committees: Option<surge_consensus::CommitteeAnchor>,
     /// The slot of the node's clock.
     pub current_slot: u64,
     /// The epoch of `current_slot`.

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use surge_crypto::bls;
 use surge_ledger::{Coin, PoolId, PoolStake, ProtocolVersion};
 
-use crate::{ChainConfig, PoolKeys, SeatIndex};
+use crate::{Bitmap, ChainConfig, PoolKeys, SeatIndex};
 
 /// A committee grows to at most this many seats, with which a certificate has 512 B of signers.
 const MAX_GROWN_SEAT_COUNT: u16 = 4_096;
@@ -88,6 +88,14 @@ impl Committee {
     /// The least stake that certifies a subject: 75% of [`Self::total_stake`], rounded up.
     pub fn quorum_stake(&self) -> Coin {
         self.total_stake.saturating_sub(self.total_stake / 4)
+    }
+
+    /// Returns the stake of the seats that `seats` selects.
+    pub fn sum_stake(&self, seats: &Bitmap) -> Coin {
+        seats
+            .iter_ones()
+            .filter_map(|index| Some(self.seats.get(index)?.stake))
+            .sum()
     }
 
     /// Returns the seat of `pool_id`.

@@ -25,6 +25,7 @@ pub struct HeaderDraft {
     pub parent_state_hash: Option<Hash32>,
     pub eb_tip: Option<AnnouncementId>,
     pub proposal: Option<EbProposal>,
+    pub next_validators_hash: Option<Hash32>,
 }
 
 /// Everything that a header's KES signature covers.
@@ -62,6 +63,10 @@ pub struct HeaderFields {
     /// Identifies the issuer and its KES key.
     #[n(9)]
     pub operational_certificate: OperationalCertificate,
+    /// The hash of the next epoch's validator set, if the issuer knows it. No rule checks its value. A
+    /// node that skips epochs compares it with what their voting keys, which are not forward-secure, have signed.
+    #[n(10)]
+    pub next_validators_hash: Option<Hash32>,
 }
 
 impl HeaderFields {
@@ -110,6 +115,7 @@ impl Header {
             body_bytes: body.size(),
             body_chunk_hashes,
             operational_certificate: keys.operational_certificate.clone(),
+            next_validators_hash: draft.next_validators_hash,
         };
         Self::sign_fields(config, fields, keys)
     }

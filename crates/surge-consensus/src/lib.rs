@@ -53,6 +53,7 @@ mod checkpoint;
 mod committee;
 mod config;
 mod endorser_block;
+mod epoch_proof;
 mod format;
 mod genesis;
 mod header;
@@ -82,10 +83,10 @@ pub use bundle::{
     verify_bundles,
 };
 pub use chain::{
-    AdoptedBlock, Anchor, AppliedBlock, AppliedEb, BlockError, BlockOutcome, BlockSummary,
-    ChainSummary, CommitError, CommittedEb, EbInput, RestoreError, SnapshotBlock, VerifiedCommit,
+    AdoptedBlock, Anchor, AppliedBlock, AppliedEb, BlockError, BlockLink, BlockOutcome,
+    BlockSummary, ChainSummary, CommitError, CommittedEb, EbInput, RestoreError, VerifiedCommit,
     VoidBody, adopt_block, apply_block, check_eb_order, count_committable, execute_block,
-    verify_commits, verify_snapshot_blocks,
+    verify_commits,
 };
 pub use checkpoint::{
     Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter, FinalityState,
@@ -96,6 +97,7 @@ pub use config::{ChainConfig, ConsensusConstants, LaneConstants};
 pub use endorser_block::{
     EbData, EbError, EbWriteSet, SelectionRecord, ValidatedEb, validate_endorser_block,
 };
+pub use epoch_proof::{CommitteeAnchor, EpochProof, EpochProofError, EpochSummary, ProvedEpoch};
 pub use format::FormatError;
 pub use genesis::{GENESIS_VERSION, Genesis, GenesisError};
 pub use header::{Header, HeaderDraft, HeaderFields, MAX_HEADER_BYTES};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use surge_crypto::{Hash32, Sealed, ed25519};
+use surge_crypto::{Hash32, Sealed, codec, ed25519};
 use surge_ledger::{Coin, Epoch, PoolId, PoolStake};
 
 use crate::{Bundle, ChainConfig, Committee, Parameters};
@@ -83,6 +83,18 @@ impl ValidatorSet {
     }
 }
 
+/// Commits to the validator set with `snapshot_index`, whose stake snapshot has `stake_digest`.
+pub(crate) fn hash_validators(
+    snapshot_index: u64,
+    stake_digest: Hash32,
+    parameters: &Parameters,
+) -> Hash32 {
+    Hash32::digest_parts(
+        "surge/validators",
+        &[&codec::encode(&(snapshot_index, stake_digest, parameters))],
+    )
+}
+
 /// Everything that is constant during one epoch of one fork.
 #[derive(Clone, Debug)]
 pub struct EpochContext {
@@ -127,6 +139,15 @@ impl EpochContext {
     /// Returns whether voters accept the format of `bundle` in an endorser block of this epoch.
     pub fn permits_format(&self, bundle: &Bundle) -> bool {
         bundle.has_permitted_format(self.parameters.rules())
+    }
+
+    /// Commits to the epoch's stake distribution, committee and parameters.
+    pub fn hash_validators(&self) -> Hash32 {
+        hash_validators(
+            self.snapshot_index,
+            self.stake.snapshot().digest(),
+            &self.parameters,
+        )
     }
 
     pub(crate) fn get_validators(&self) -> ValidatorSet {

@@ -367,6 +367,7 @@ impl TestNetwork {
             height: parent.height + 1,
             parent_hash: parent.hash,
             parent_state_hash: parent.get_header_state_hash(&self.config, slot),
+            next_validators_hash: parent.praos.get_header_validators_hash(&self.config, slot),
             eb_tip: content
                 .eb_tip
                 .or(newest_commit)

@@ -132,11 +132,7 @@ impl Certificate {
                 expected: seats.len(),
             });
         }
-        let stake = self
-            .signers
-            .iter_ones()
-            .filter_map(|index| Some(seats.get(index)?.stake))
-            .sum();
+        let stake = committee.sum_stake(&self.signers);
         if stake < committee.quorum_stake() {
             return Err(CertificateError::InsufficientStake {
                 actual: stake,

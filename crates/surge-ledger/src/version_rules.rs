@@ -60,6 +60,8 @@ pub struct Rules {
     pub has_hashed_positions: bool,
     /// The committee grows beyond `committee_size` until it has 99% of stake.
     pub has_growing_committee: bool,
+    /// A header may state the hash of the next epoch's validator set.
+    pub has_validator_attestations: bool,
     /// Plutus V1 scripts run, and may be witnesses. Otherwise an EB is invalid if one of its bundles
     /// has such a witness, even in a transaction that it does not select.
     pub has_plutus_v1: bool,
@@ -97,6 +99,7 @@ impl Rules {
             has_queue_reports: version >= ProtocolVersion::V5,
             has_hashed_positions: version >= ProtocolVersion::V5,
             has_growing_committee: version >= ProtocolVersion::V5,
+            has_validator_attestations: version >= ProtocolVersion::V5,
             has_plutus_v1: version >= ProtocolVersion::V5,
             has_short_wait: version >= ProtocolVersion::V5,
         }

@@ -10,7 +10,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use surge_api::ApiConfig;
-use surge_consensus::BlockHash;
+use surge_consensus::{BlockHash, CommitteeAnchor};
 
 pub(crate) const LINK_MBIT_S_RANGE: RangeInclusive<f64> = 0.1..=100_000.0;
 const DELAY_MS_RANGE: RangeInclusive<f64> = 0.0..=2_000.0;
@@ -69,6 +69,9 @@ pub struct NodeConfig {
 pub struct TrustedCheckpoint {
     pub height: NonZeroU64,
     pub hash: BlockHash,
+    /// `confirmed_committees` of the source's status. With it, the node starts from this block, and
+    /// otherwise from its own confirmed one.
+    pub committees: Option<CommitteeAnchor>,
 }
 
 /// The node's link to its peers.
@@ -90,6 +93,9 @@ pub struct PeerConfig {
     pub target_peer_count: usize,
     /// The download time of missed blocks from which the node skips to a snapshot instead.
     pub snapshot_threshold_s: u64,
+    /// Whether the node fetches the blocks that a snapshot has skipped. Without them, it cannot tell
+    /// that a transaction is unknown, so turn it off only on a node without clients.
+    pub fetch_history: bool,
 }
 
 impl Default for PeerConfig {
@@ -102,6 +108,7 @@ impl Default for PeerConfig {
             link_mbit_s: 10.0,
             target_peer_count: 12,
             snapshot_threshold_s: surge_protocol::DEFAULT_SNAPSHOT_THRESHOLD.as_secs(),
+            fetch_history: true,
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::{net::SocketAddr, time::Duration};
 
+use surge_consensus::CommitteeAnchor;
+
 use crate::ChainPoint;
 
 /// Reached by an outage of about four minutes in a surge, which replay repays in 50 s.
@@ -29,6 +31,10 @@ pub struct NodeSettings {
     pub core_count: usize,
     /// A block that every chain must contain.
     pub trusted_checkpoint: Option<ChainPoint>,
+    /// The committees of that block, from which the node then follows certificates.
+    pub trusted_committees: Option<CommitteeAnchor>,
+    /// Whether the node fetches the blocks that a snapshot has skipped.
+    pub fetches_history: bool,
     /// Seed of every random choice. Production drivers draw it from the operating system.
     pub random_seed: [u8; 32],
 }
@@ -46,6 +52,8 @@ impl Default for NodeSettings {
             memory_budget_bytes: None,
             core_count: 4,
             trusted_checkpoint: None,
+            trusted_committees: None,
+            fetches_history: true,
             random_seed: [0; 32],
         }
     }

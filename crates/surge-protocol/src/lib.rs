@@ -61,8 +61,8 @@ pub use problem::{HistorySource, IsolationCause, Problem, StallCause};
 pub use store::{
     Admission, AdmissionStatus, BlockData, ChunkKey, ConfirmedBlock, ConfirmedEb, Expiry,
     HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey, ReadError, ReadResult, Record, RecoveredState,
-    SignedKind, SnapshotImport, Store, TransactionLocation, ValidityConditions, WriteTicket,
-    get_sync_interval, load_staged_outputs,
+    SignedKind, SnapshotImport, Store, TransactionLocation, UnlinkedHistory, ValidityConditions,
+    WriteTicket, get_sync_interval, load_staged_outputs,
 };
 pub use sync::readiness::Readiness;
 pub use view::{BranchView, ChainPoint, ChainView};

@@ -9,15 +9,16 @@ use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc, time::D
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{
-    AnnouncementId, AppliedBlock, BlockBody, BlockHash, BlockOutcome, Bundle, BundleHash,
-    CheckpointCertificate, EbHash, Header, Height, Manifest, ValidatedEb, VerifiedBundle,
+    AnnouncementId, AppliedBlock, BlockBody, BlockHash, BlockLink, BlockOutcome, Bundle,
+    BundleHash, CheckpointCertificate, EbHash, EpochSummary, Header, Height, Manifest, ValidatedEb,
+    VerifiedBundle,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{
-    Coin, OutputHashes, OutputReference, OutputSet, Slot, TransactionId, restore_transaction,
+    Coin, Epoch, OutputHashes, OutputReference, OutputSet, Slot, TransactionId, restore_transaction,
 };
 
-pub use self::history_gap::{BlockData, HistoryGap, SnapshotImport};
+pub use self::history_gap::{BlockData, HistoryGap, SnapshotImport, UnlinkedHistory};
 pub use self::staged_chunks::{ChunkKey, load_staged_outputs};
 
 /// Returns the least time between the start of a sync and that of the next one, which a write asks
@@ -159,11 +160,19 @@ pub enum Record {
     },
     /// The next confirmed block. The store indexes it and its transactions, applies its diffs to
     /// the stored ledger state, and deletes the admissions of its transactions. Its body,
-    /// manifests and bundles were written earlier.
+    /// manifests and bundles were written earlier. If a [`Record::Finalized`] makes it the
+    /// [`EpochProof`](surge_consensus::EpochProof) of its epoch, the store keeps that.
     Confirm(Arc<AppliedBlock>),
     /// The next confirmed blocks. The store indexes them without their transactions, adds them to
-    /// its [`HistoryGap`] and replaces its ledger state. Their bodies were written earlier.
+    /// its [`HistoryGap`] and replaces its ledger state.
     SnapshotImport(Arc<SnapshotImport>),
+    /// The links of blocks that a snapshot skips. They count as confirmed blocks only within the
+    /// [`HistoryGap`], and outside the [`UnlinkedHistory`].
+    BlockLinks(Vec<BlockLink>),
+    /// Replaces the previous list.
+    UnlinkedHistory(Vec<UnlinkedHistory>),
+    /// An epoch that a snapshot skips, and the encoding of its proof.
+    Epoch(Box<EpochSummary>, Bytes),
     /// A chunk of the snapshot that the node downloads. The store may lose it.
     StageChunk(ChunkKey, Bytes),
     /// Deletes every [`Record::StageChunk`]. A [`Record::SnapshotImport`] does that too.
@@ -243,6 +252,12 @@ pub struct ConfirmedBlock {
     /// block applies neither those nor its own transactions.
     #[n(5)]
     pub void_ebs: Option<Vec<EbHash>>,
+    /// See [`AppliedBlock::history_hash`].
+    #[n(6)]
+    pub history_hash: Option<Hash32>,
+    /// Present while the node has only the block's link, and so none of its EBs.
+    #[n(7)]
+    pub linked_outcome: Option<BlockOutcome>,
 }
 
 impl ConfirmedBlock {
@@ -251,18 +266,47 @@ impl ConfirmedBlock {
     }
 
     pub fn get_outcome(&self) -> BlockOutcome {
-        BlockOutcome {
+        self.linked_outcome.unwrap_or(BlockOutcome {
             state_hash: self.state_hash,
             is_void: self.is_void(),
             applied_commit_count: Some(self.endorser_blocks.len())
                 .filter(|count| self.is_void() && *count > 0),
-        }
+        })
+    }
+
+    /// Returns `None` for the genesis block.
+    pub fn to_link(&self) -> Option<BlockLink> {
+        Some(BlockLink {
+            header: self.header.clone()?,
+            outcome: self.get_outcome(),
+            history_hash: self.history_hash,
+        })
+    }
+
+    /// Returns whether the authentic `child` extends this block and its state.
+    pub fn is_parent_of(&self, child: &BlockLink) -> bool {
+        child.has_parent(self.hash, self.get_outcome(), self.history_hash)
     }
 
     /// Iterates over the EBs whose data a node needs to execute the block.
     pub fn iter_eb_hashes(&self) -> impl Iterator<Item = EbHash> {
         let committed = self.endorser_blocks.iter().map(|eb| eb.hash);
         committed.chain(self.void_ebs.iter().flatten().copied())
+    }
+}
+
+impl From<BlockLink> for ConfirmedBlock {
+    fn from(link: BlockLink) -> Self {
+        Self {
+            hash: link.header.hash(),
+            header: Some(link.header),
+            state_hash: link.outcome.state_hash,
+            endorser_blocks: Vec::new(),
+            transaction_count: 0,
+            void_ebs: link.outcome.is_void.then(Vec::new),
+            history_hash: link.history_hash,
+            linked_outcome: Some(link.outcome),
+        }
     }
 }
 
@@ -280,6 +324,8 @@ impl From<&AppliedBlock> for ConfirmedBlock {
             header: block.header.clone(),
             state_hash: block.state_hash,
             endorser_blocks: endorser_blocks.collect(),
+            history_hash: block.history_hash(),
+            linked_outcome: None,
             void_ebs: (block.void_body.as_ref())
                 .map(|void| void.manifests.iter().map(Manifest::hash).collect()),
             transaction_count: block
@@ -312,6 +358,7 @@ pub trait Store: Send + Sync {
     /// A damaged object is absent, so that the node fetches it again.
     fn get_object(&self, key: &ObjectKey) -> ReadResult<Option<Object>>;
 
+    /// A block of the [`UnlinkedHistory`] is absent.
     fn get_confirmed_block(&self, height: Height) -> ReadResult<Option<ConfirmedBlock>>;
 
     /// Returns the position of a confirmed transaction.
@@ -331,6 +378,15 @@ pub trait Store: Send + Sync {
 
     /// Returns the [`Record::Finalized`] with the greatest source height up to `max_height`.
     fn get_finality_proof(&self, max_height: Height) -> ReadResult<Option<CheckpointCertificate>>;
+
+    /// Returns a link of a [`Record::BlockLinks`], even if no import has followed.
+    fn get_staged_link(&self, height: Height) -> ReadResult<Option<BlockLink>>;
+
+    /// Returns the summary of a [`Record::Epoch`].
+    fn get_epoch(&self, epoch: Epoch) -> ReadResult<Option<EpochSummary>>;
+
+    /// Returns the encoding of the [`EpochProof`](surge_consensus::EpochProof) of a stake snapshot.
+    fn get_epoch_proof(&self, snapshot_index: u64) -> ReadResult<Option<Bytes>>;
 
     fn list_staged_chunks(&self) -> ReadResult<Vec<ChunkKey>>;
 
@@ -385,6 +441,7 @@ pub struct RecoveredState {
     pub peer_addresses: Vec<SocketAddr>,
     pub backfill_heights: Range<Height>,
     pub history_gap: HistoryGap,
+    pub unlinked_history: Vec<UnlinkedHistory>,
 }
 
 impl RecoveredState {
@@ -402,6 +459,7 @@ impl RecoveredState {
             peer_addresses: Vec::new(),
             backfill_heights: Range::default(),
             history_gap: HistoryGap::default(),
+            unlinked_history: Vec::new(),
         }
     }
 }

@@ -414,7 +414,44 @@ fn sync_messages_match_the_schema() {
                 from_height: 7,
                 target,
             },
-            SyncMessage::Outcomes { target, outcomes },
+            SyncMessage::Outcomes {
+                target,
+                outcomes: outcomes.clone(),
+            },
+            SyncMessage::GetLinks {
+                target,
+                max_height: 6,
+                count: 2,
+            },
+            SyncMessage::Links {
+                target,
+                max_height: 6,
+                links: vec![BlockLink {
+                    header: create_objects().headers[0].clone(),
+                    outcome: outcomes[0],
+                    history_hash: Some(Hash32::default()),
+                }],
+            },
+            SyncMessage::GetEpochProof {
+                snapshot_index: 3,
+                offset: 0,
+            },
+            SyncMessage::EpochProof {
+                snapshot_index: 3,
+                part: Some(surge_protocol::sync::ProofPart {
+                    hash: Hash32::default(),
+                    offset: 0,
+                    bytes: vec![1].into(),
+                }),
+            },
+            SyncMessage::GetCertificate(7),
+            SyncMessage::Certificate(
+                surge_protocol::testing::create_finality_proof(
+                    &TestNetwork::new(ChainRule::Pipelined, &[1_000_000_000]),
+                    7,
+                )
+                .into(),
+            ),
         ],
         Message::from,
     );

@@ -78,7 +78,9 @@ pub struct RestoredBackup {
 impl Reader {
     /// Returns the confirmed blocks that the backfill has not completed. They include the history gap.
     pub fn get_incomplete_heights(&self) -> Result<Range<Height>> {
-        let heights = self.get_backfill_heights()?;
+        let mut heights = self.get_backfill_heights()?;
+        // A node that fetches no history has passed its gap.
+        heights = self.get_history_gap()?.extend_heights(heights);
         Ok(heights.start..heights.end.min(self.get_confirmed_height()? + 1))
     }
 

@@ -7,9 +7,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use minicbor::bytes::ByteVec;
 use parking_lot::{Mutex, RwLock};
-use surge_consensus::{ChainConfig, CheckpointCertificate, Genesis, Height};
-use surge_ledger::{OutputHashes, OutputSet, TransactionId};
+use surge_consensus::{
+    BlockLink, ChainConfig, CheckpointCertificate, EpochSummary, Genesis, Height,
+};
+use surge_ledger::{Epoch, OutputHashes, OutputSet, TransactionId};
 use surge_protocol::{
     Admission, AdmissionStatus, ChunkKey, ConfirmedBlock, Expiry, HistoryGap, Object, ObjectKey,
     ReadError, ReadResult, Record, RecoveredState, Store, TransactionLocation,
@@ -21,7 +24,7 @@ use crate::prune::{IndexProgress, Reclamation, UnreadableBlocks};
 use crate::reader::{CorruptionFlag, Reader};
 use crate::recovery::Opener;
 use crate::replica::Replica;
-use crate::schema::Tables;
+use crate::schema::{Prefix, Tables};
 use crate::spent_outputs::SpentOutputQueue;
 use crate::writer::Writer;
 
@@ -250,6 +253,21 @@ impl Store for Database {
 
     fn get_finality_proof(&self, max_height: Height) -> ReadResult<Option<CheckpointCertificate>> {
         self.read_or_log(|reader| reader.get_finality_proof(max_height))
+    }
+
+    fn get_staged_link(&self, height: Height) -> ReadResult<Option<BlockLink>> {
+        self.read_or_log(|reader| reader.get_staged_link(height))
+    }
+
+    fn get_epoch(&self, epoch: Epoch) -> ReadResult<Option<EpochSummary>> {
+        self.read_or_log(|reader| reader.get_epoch(epoch))
+    }
+
+    fn get_epoch_proof(&self, snapshot_index: u64) -> ReadResult<Option<Bytes>> {
+        let key = Prefix::EpochProof.join_number(snapshot_index);
+        let proof: Option<ByteVec> =
+            self.read_or_log(|reader| reader.get_replaceable_value(key))?;
+        Ok(proof.map(|bytes| Vec::from(bytes).into()))
     }
 
     fn list_staged_chunks(&self) -> ReadResult<Vec<ChunkKey>> {

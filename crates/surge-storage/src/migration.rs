@@ -1,6 +1,6 @@
-//! Converts a store of disk format 2 or 3.
+//! Converts a store of disk format 2 or 3, and completes the block records of formats 2 to 5.
 //!
-//! Both have the transaction index in the LSM tree, and deltas of another encoding. The UTxO set of
+//! The first two have the transaction index in the LSM tree, and deltas of another encoding. The UTxO set of
 //! format 2 is a snapshot file; the runs of format 3 stay as they are.
 //!
 //! Nothing that the older program reads changes until the new runs are durable and match the state
@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use fjall::Keyspace;
 use itertools::Itertools;
-use surge_consensus::{ChainSummary, Height};
+use surge_consensus::{AppliedBlock, ChainSummary, Height};
 use surge_crypto::codec;
 use surge_ledger::{Output, OutputReference, OutputSet, get_position};
 
@@ -35,6 +35,7 @@ const OUTPUT_EXPANSION_FACTOR: u64 = 4;
 const LOCATION_EXPANSION_FACTOR: u64 = 2;
 /// Space for the journals of the store and the replica.
 const RESERVED_BYTES: u64 = 128 << 20;
+const RECORDS_PER_BATCH: usize = 1_024;
 const OLD_KEYSPACE_NAMES: [&str; 2] = ["transactions", "merged_transactions"];
 
 /// Spent references and created outputs.
@@ -144,6 +145,39 @@ impl Opener {
         self.directory.write_format()?;
         files.commit_manifest(&(&version).into())
     }
+}
+
+/// Adds the history hash, with which peers authenticate a block, to the records up to `confirmed`.
+/// Older programs ignore it. The last record is written last, so an interruption repeats this.
+pub fn add_history_hashes(reader: &Reader, confirmed: &AppliedBlock) -> Result<()> {
+    let tables = &reader.tables;
+    if reader.require_block(confirmed.height)?.block.history_hash == confirmed.history_hash() {
+        return Ok(());
+    }
+    let mut parent = reader.require_block(0)?.block;
+    for heights in &(1..=confirmed.height).chunks(RECORDS_PER_BATCH) {
+        // One reader for all blocks would keep every flushed write buffer in memory.
+        let (reader, mut batch) = (
+            Reader::new(tables.clone(), reader.corruption.clone()),
+            tables.engine.batch(),
+        );
+        for height in heights {
+            let mut record = reader.require_block(height)?;
+            let is_deferred = (record.block.header.as_ref())
+                .is_some_and(|header| header.parent_state_hash.is_none());
+            record.block.history_hash =
+                is_deferred.then(|| parent.get_outcome().extend_history(parent.history_hash));
+            batch.insert(
+                &tables.chain,
+                Prefix::Block.join_number(height),
+                codec::encode(&record),
+            );
+            parent = record.block;
+        }
+        batch.commit()?;
+        tables.engine.maintain_keyspace(&tables.chain)?;
+    }
+    tables.engine.sync_journal()
 }
 
 fn sum_value_bytes(reader: &Reader, keyspace: &Keyspace, prefix: Prefix) -> Result<u64> {

@@ -189,13 +189,13 @@ impl Writer {
     ) -> Result<(OwnedWriteBatch, usize)> {
         let (reader, tables) = (self.create_reader(), &self.tables);
         let old_height = reader.get_pruned_height()?;
-        let max_height = (reader.find_prunable_height(max_height)?)
-            .min(
-                self.history_gap
-                    .first_height()
-                    .map_or(u64::MAX, |height| height - 1),
-            )
-            .max(old_height);
+        let max_height = reader.find_prunable_height(max_height)?;
+        // Pruning passes all skipped blocks of one import at once, because only the last may have a record.
+        let max_height = match self.history_gap.find_range(max_height) {
+            Some(heights) if max_height + 1 < heights.end => heights.start - 1,
+            _ => max_height,
+        }
+        .max(old_height);
         let mut batch = tables.engine.batch();
         let pruned_height =
             store_failed_indexes(&mut batch, &reader, old_height + 1..=max_height, unreadable)?;
@@ -215,7 +215,7 @@ impl Writer {
         )?
         .saturating_sub(sharing_slots);
 
-        // A peer that syncs from a snapshot verifies the certificates in the bodies of up to two epochs.
+        // Bodies are small, and let a peer replay a quiet chain without a history gap.
         let epoch = config.get_epoch(reader.require_block(self.confirmed_height)?.slot());
         let body_end_slot = epoch.saturating_sub(1) * config.consensus.epoch_length_slots;
         let body_end_slot = store_pruned_outcomes(
@@ -308,7 +308,8 @@ fn remove_objects(
     unreadable: &mut UnreadableBlocks,
 ) -> Result<()> {
     let (tables, max_length) = (&reader.tables, batch.len() + MAX_DELETION_COUNT);
-    let mut height = reader.get_prune_cursor(cursor)?;
+    let gap = reader.get_history_gap()?;
+    let mut height = gap.skip_to_last(reader.get_prune_cursor(cursor)?);
     while batch.len() < max_length
         && let record = reader.require_block(height)?
         && record.slot() < end_slot
@@ -324,7 +325,7 @@ fn remove_objects(
         for key in keys {
             batch.remove(&tables.objects, codec::encode(&key));
         }
-        height += 1;
+        height = gap.skip_to_last(height + 1);
     }
     batch.insert(&tables.chain, cursor.to_key(), codec::encode(&height));
     Ok(())

@@ -10,13 +10,14 @@ use bytes::Bytes;
 use fjall::{Keyspace, Readable, Slice, Snapshot};
 use minicbor::Decode;
 use surge_consensus::{
-    BlockBody, BlockHash, Bundle, ChainConfig, CheckpointCertificate, Committee, Height, Manifest,
-    StakeSnapshot,
+    BlockBody, BlockHash, BlockLink, Bundle, ChainConfig, CheckpointCertificate, Committee,
+    EpochSummary, Height, Manifest, StakeSnapshot,
 };
 use surge_crypto::codec;
-use surge_ledger::ProtocolVersion;
-use surge_ledger::TransactionId;
-use surge_protocol::{Admission, HistoryGap, Object, ObjectKey, TransactionLocation};
+use surge_ledger::{Epoch, ProtocolVersion, TransactionId};
+use surge_protocol::{
+    Admission, HistoryGap, Object, ObjectKey, TransactionLocation, UnlinkedHistory,
+};
 
 use crate::error::{Result, StorageError};
 use crate::schema::{BlockRecord, Prefix, Tables};
@@ -89,9 +90,31 @@ impl Reader {
         }
     }
 
-    /// Returns the confirmed block at `height`.
+    /// Returns the confirmed block at `height`, unless it is in the [`UnlinkedHistory`].
     pub fn get_block(&self, height: Height) -> Result<Option<BlockRecord>> {
-        self.get_value(&self.tables.chain, Prefix::Block.join_number(height))
+        let record = self.get_value(&self.tables.chain, Prefix::Block.join_number(height))?;
+        if record.is_some()
+            || !self.get_history_gap()?.contains(height)
+            || (self.get_unlinked_history()?.iter())
+                .any(|history| history.heights.contains(&height))
+        {
+            return Ok(record);
+        }
+        Ok(self.get_staged_link(height)?.map(BlockRecord::from))
+    }
+
+    pub(crate) fn get_staged_link(&self, height: Height) -> Result<Option<BlockLink>> {
+        self.get_value(&self.tables.chain, Prefix::BlockLink.join_number(height))
+    }
+
+    /// Returns the confirmed blocks whose headers the node lacks.
+    pub fn get_unlinked_history(&self) -> Result<Vec<UnlinkedHistory>> {
+        let history = self.get_value(&self.tables.chain, Prefix::UnlinkedHistory.to_key())?;
+        Ok(history.unwrap_or_default())
+    }
+
+    pub(crate) fn get_epoch(&self, epoch: Epoch) -> Result<Option<EpochSummary>> {
+        self.get_value(&self.tables.chain, Prefix::Epoch.join_number(epoch))
     }
 
     pub(crate) fn require_block(&self, height: Height) -> Result<BlockRecord> {
@@ -100,7 +123,15 @@ impl Reader {
 
     /// Returns the height of a confirmed block.
     pub fn get_block_height(&self, hash: &BlockHash) -> Result<Option<Height>> {
-        self.get_value(&self.tables.chain, Prefix::BlockHeight.join(hash))
+        let Some(height) = self.get_value(&self.tables.chain, Prefix::BlockHeight.join(hash))?
+        else {
+            return Ok(None);
+        };
+        // The entry may be that of a link whose snapshot was never imported.
+        Ok(self
+            .get_block(height)?
+            .filter(|record| record.block.hash == *hash)
+            .map(|_| height))
     }
 
     /// Returns the position of a confirmed transaction.

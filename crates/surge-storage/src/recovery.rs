@@ -13,7 +13,7 @@ use crate::committed_ebs::CommittedEbFiles;
 use crate::directory::{Directory, set_directory_aside};
 use crate::error::{Result, StorageError};
 use crate::indexing::index_block;
-use crate::migration::prepare_migration;
+use crate::migration::{add_history_hashes, prepare_migration};
 use crate::outputs::{OutputFiles, OutputStore, Version};
 use crate::reader::{CorruptionFlag, Reader, require};
 use crate::replica::Replica;
@@ -130,7 +130,7 @@ impl Opener {
             let files = OutputFiles::new(path, self.create_corruption_flag())?;
             let version = Version {
                 progress: Default::default(),
-                table: files.import_outputs(genesis, false)?,
+                table: files.import_outputs(genesis.ledger.iter_positioned_outputs(), false)?,
                 locations: Default::default(),
             };
             files.commit_manifest(&(&version).into())
@@ -183,6 +183,7 @@ impl Opener {
         let output_set = OutputSet::from_table(table, require(hash, "the hash of the UTxO set")?);
         let confirmed = restore_block(&self.config, summary, output_set)?;
         outputs.add_block(&confirmed);
+        add_history_hashes(&reader, &confirmed)?;
         let state = read_node_state(&reader, confirmed)?;
         let headers = state
             .headers
@@ -191,6 +192,9 @@ impl Opener {
         let writer = Writer {
             confirmed_height,
             history_gap: state.history_gap.clone(),
+            config: self.config.clone(),
+            proved_snapshot_index: None,
+            indexed_epoch: None,
             first_delta_height: find_first_delta(&reader)?.unwrap_or(confirmed_height + 1),
             stake_snapshots,
             leases: reader
@@ -262,6 +266,7 @@ fn read_node_state(reader: &Reader, confirmed: Arc<AppliedBlock>) -> Result<Reco
             .unwrap_or_default(),
         backfill_heights: reader.get_backfill_heights()?,
         history_gap: reader.get_history_gap()?,
+        unlinked_history: reader.get_unlinked_history()?,
         last_signed_slot: signed.iter().map(|(slot, _)| *slot).max(),
     })
 }

@@ -8,7 +8,7 @@ use fjall::compaction::Leveled;
 use fjall::config::{FilterPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
 use minicbor::{Decode, Encode};
-use surge_consensus::{AppliedBlock, BlockHash, Certificate, Height};
+use surge_consensus::{AppliedBlock, BlockHash, BlockLink, Certificate, Height};
 use surge_crypto::codec;
 use surge_ledger::Slot;
 use surge_protocol::{ConfirmedBlock, ObjectKey, SignedKind};
@@ -61,6 +61,17 @@ impl BlockRecord {
 
     pub fn slot(&self) -> Slot {
         self.block.header.as_ref().map_or(0, |header| header.slot)
+    }
+}
+
+impl From<BlockLink> for BlockRecord {
+    fn from(link: BlockLink) -> Self {
+        Self {
+            block: link.into(),
+            commits: Vec::new(),
+            failed_indexes: None,
+            partial_outcomes: None,
+        }
     }
 }
 
@@ -154,6 +165,15 @@ pub enum Prefix {
     Era = 31,
     /// `objects`: the key of an object that a peer must supply again, to that key.
     DamagedObject = 32,
+
+    /// `chain`: height to the link of a skipped block that has no [`BlockRecord`].
+    BlockLink = 40,
+    /// `chain`: the skipped blocks that have no link.
+    UnlinkedHistory = 41,
+    /// `chain`: epoch to its summary, for the epochs of skipped blocks and of their anchors.
+    Epoch = 42,
+    /// `objects`: snapshot index to the proof of that epoch.
+    EpochProof = 43,
     /// `chain`: snapshot index to the protocol version of its epoch. Absent before disk format 6.
     SnapshotVersion = 48,
 }
@@ -292,6 +312,7 @@ impl Tables {
         let prefixes = [
             Prefix::Stake,
             Prefix::TransactionIds,
+            Prefix::EpochProof,
             Prefix::SpentOutputs,
             Prefix::SkippedSpentOutputs,
         ];

@@ -27,7 +27,7 @@ pub fn store_failed_indexes(
     unreadable: &mut UnreadableBlocks,
 ) -> Result<Height> {
     let mut read_count = 0;
-    for height in heights.clone() {
+    for height in reader.get_history_gap()?.iter_skipping(heights.clone()) {
         let record = reader.require_block(height)?;
         read_count += 1;
         if record.failed_indexes.is_none() {
@@ -61,7 +61,8 @@ pub fn store_pruned_outcomes(
     unreadable: &mut UnreadableBlocks,
 ) -> Result<Slot> {
     let (mut read_count, first_eb_height) = (0, reader.get_prune_cursor(Prefix::PruneCursor)?);
-    for height in reader.get_prune_cursor(cursor)?..=reader.get_pruned_height()? {
+    let heights = reader.get_prune_cursor(cursor)?..=reader.get_pruned_height()?;
+    for height in reader.get_history_gap()?.iter_skipping(heights) {
         let record = reader.require_block(height)?;
         let slot = record.slot();
         if slot >= end_slot || read_count >= MAX_READ_COUNT {

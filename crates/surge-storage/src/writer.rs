@@ -1,5 +1,6 @@
 //! Turns records into atomic batches.
 
+mod epochs;
 mod snapshot_import;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use fjall::OwnedWriteBatch;
 use itertools::Itertools;
 use minicbor::bytes::ByteSlice;
-use surge_consensus::{AppliedBlock, Height, StakeSnapshot};
+use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Height, StakeSnapshot};
 use surge_crypto::codec;
 use surge_ledger::{Slot, TransactionId};
 use surge_protocol::{Admission, HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey, Record};
@@ -31,6 +32,11 @@ pub struct Writer {
     pub committed_ebs: CommittedEbFiles,
     pub confirmed_height: Height,
     pub history_gap: HistoryGap,
+    pub config: ChainConfig,
+    /// The newest epoch whose proof a confirmation has stored since the store was opened.
+    pub proved_snapshot_index: Option<u64>,
+    /// The epoch that the indexing of a skipped block has needed last.
+    pub indexed_epoch: Option<Arc<EpochContext>>,
     /// The smallest height whose UTxO delta may be stored.
     pub first_delta_height: Height,
     /// The stake snapshots that the confirmed block needs. No later one is stored.
@@ -84,6 +90,10 @@ impl Writer {
             } = record
             {
                 self.complete_fetched_block(hash)?;
+            } else if let Record::IndexSnapshotBlock(data) = record
+                && let Some(record) = self.create_reader().get_block(data.height)?
+            {
+                self.complete_fetched_block(&record.block.hash)?;
             }
         }
         let mut keyspaces = self.tables.all().into_iter();
@@ -161,6 +171,16 @@ impl<'a> BatchBuilder<'a> {
             Record::Confirm(block) => self.confirm_block(block)?,
             Record::SnapshotImport(import) => self.import_snapshot(import)?,
             Record::IndexSnapshotBlock(data) => self.index_skipped_block(data)?,
+            Record::BlockLinks(links) => self.store_links(links),
+            Record::UnlinkedHistory(history) => self.batch.insert(
+                &tables.chain,
+                Prefix::UnlinkedHistory.to_key(),
+                codec::encode(history),
+            ),
+            Record::Epoch(summary, proof) => {
+                self.store_epoch(summary);
+                self.store_epoch_proof(summary.snapshot_index, proof);
+            }
             Record::StageChunk(key, bytes) => tables.staged_chunks.write_chunk(key, bytes)?,
             Record::DeleteStagedChunks => tables.staged_chunks.remove_all()?,
             Record::Admission(admission) => self.add_admission(admission)?,
@@ -286,6 +306,7 @@ impl<'a> BatchBuilder<'a> {
         self.reader.tables.locations.add_block(block);
         index_block(&mut self.batch, &self.reader.tables, block);
         self.store_state(block)?;
+        self.add_epoch_proof(block)?;
         self.end_leases(block);
         self.remove_headers(..=block.height);
         // The engine's skip list takes sorted keys with fewer cache misses.

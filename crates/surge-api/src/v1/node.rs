@@ -2,6 +2,7 @@
 
 use axum::extract::State;
 use axum::{Extension, Json};
+use surge_consensus::CommitteeAnchor;
 use surge_protocol::{Problem, Readiness};
 
 use crate::access::Client;
@@ -53,6 +54,7 @@ pub async fn get_status(
         backfill_block_count: view.backfill_block_count,
         tip: view.chain.tip().as_ref().into(),
         confirmed: view.chain.confirmed.as_ref().into(),
+        confirmed_committees: Some(CommitteeAnchor::from_block(&view.chain.confirmed)),
         current_slot,
         epoch: config.get_epoch(current_slot),
         genesis_hash: config.genesis_hash,

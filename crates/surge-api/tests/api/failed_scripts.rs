@@ -142,6 +142,7 @@ async fn a_failed_script_is_known_from_a_write_set_and_from_a_backfilled_block()
     let import = create_snapshot_import(&fixture.network.config, &fixture.view.confirmed, &blocks);
     fixture.view.confirmed = import.target.clone();
     let data = BlockData {
+        is_void: false,
         height: 2,
         body: blocks[0].body.clone(),
         endorser_blocks: Vec::new(),

@@ -38,6 +38,7 @@ impl Fixture {
     /// Backfills `block`, and waits until the store has the positions of its outputs.
     pub async fn backfill_block(&self, block: &AppliedBlock) {
         let data = BlockData {
+            is_void: false,
             height: block.height,
             body: block.body.clone(),
             endorser_blocks: Vec::new(),

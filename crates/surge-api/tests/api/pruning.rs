@@ -164,6 +164,7 @@ async fn a_pruned_node_describes_a_retained_block_that_a_snapshot_skipped() {
     let import = create_snapshot_import(&fixture.network.config, &fixture.view.confirmed, &blocks);
     fixture.view.confirmed = import.target.clone();
     let data = BlockData {
+        is_void: false,
         height: blocks[0].height,
         body: blocks[0].body.clone(),
         endorser_blocks: Vec::new(),
@@ -281,6 +282,7 @@ async fn a_pruned_node_keeps_an_output_that_one_snapshot_created_and_spent() {
         .unwrap();
     for block in blocks {
         let data = BlockData {
+            is_void: false,
             height: block.height,
             body: block.body.clone(),
             endorser_blocks: Vec::new(),

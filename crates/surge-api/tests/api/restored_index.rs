@@ -18,7 +18,7 @@ impl Fixture {
 
     /// Restores a backup of this node into a new data directory.
     pub async fn copy_data_directory(&self) -> TempDir {
-        let request = self.begin_request(Method::GET, "/v1/admin/backup");
+        let request = self.begin_request(Method::GET, "/v1/admin/backup?allow_incomplete=true");
         let response = request.bearer_auth(ADMIN_TOKEN).send().await.unwrap();
         let (backup, directory) = (response.bytes().await.unwrap(), TempDir::new().unwrap());
         restore_backup(&backup[..], directory.path(), &self.network.config).unwrap();

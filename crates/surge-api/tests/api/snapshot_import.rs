@@ -66,6 +66,7 @@ async fn node_answers_503_for_what_a_skipped_block_may_hold() {
             statuses.map(|status| json!(status)).each_ref()
         );
         let data = BlockData {
+            is_void: false,
             height: 2,
             body: blocks[0].body.clone(),
             endorser_blocks: Vec::new(),

@@ -2,14 +2,15 @@
 //!
 //! A block passes [`adopt_block`], which verifies its certificates, and then [`execute_block`].
 //! If execution is deferred, the first step alone decides validity, and a body that fails the second
-//! is void. [`apply_block`] runs both, and [`verify_snapshot_blocks`] only the first.
+//! is void. [`apply_block`] runs both.
 
 mod adoption;
 mod apply;
 mod commit;
 mod error;
+mod link;
 mod outcome;
-mod snapshot_blocks;
+
 mod summary;
 
 use std::sync::Arc;
@@ -22,8 +23,9 @@ pub use self::adoption::{AdoptedBlock, adopt_block};
 pub use self::apply::{EbInput, apply_block, execute_block};
 pub use self::commit::{VerifiedCommit, check_eb_order, count_committable, verify_commits};
 pub use self::error::{BlockError, CommitError};
+pub use self::link::BlockLink;
 pub use self::outcome::{BlockOutcome, VoidBody};
-pub use self::snapshot_blocks::{SnapshotBlock, verify_snapshot_blocks};
+pub(crate) use self::summary::StateFields;
 pub use self::summary::{BlockSummary, ChainSummary, RestoreError};
 use crate::{
     Announcement, AnnouncementId, BlockBody, BlockHash, ChainConfig, Committee, EpochContext,
@@ -146,7 +148,7 @@ impl AppliedBlock {
             history_hash,
             void_body,
         };
-        block.state_hash = block.compute_state_hash();
+        block.state_hash = block.collect_state_fields().compute_hash();
         block
     }
 

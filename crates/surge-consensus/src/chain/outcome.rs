@@ -3,7 +3,7 @@
 use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::{Hash32, codec};
 
-use crate::{AppliedBlock, BlockBody, Header, Manifest};
+use crate::{AppliedBlock, BlockBody, Manifest};
 
 /// A body that failed deferred execution, and so applies none of its own transactions.
 #[derive(Clone, Debug)]
@@ -35,7 +35,7 @@ pub struct BlockOutcome {
 
 impl BlockOutcome {
     /// Returns the history hash of a child of the block that has this outcome and `history_hash`.
-    pub(super) fn extend_history(self, history_hash: Option<Hash32>) -> Hash32 {
+    pub fn extend_history(self, history_hash: Option<Hash32>) -> Hash32 {
         Hash32::digest_parts("surge/history", &[&codec::encode(&(history_hash, self))])
     }
 }
@@ -73,25 +73,8 @@ impl AppliedBlock {
         committed.chain(self.void_body.iter().flat_map(|void| &void.manifests))
     }
 
-    /// Returns whether `blocks`, which lead from a child of `base` to this block, have the paired
-    /// outcomes. This block's state must be authentic.
-    pub fn verify_history<'a>(
-        &self,
-        base: &Self,
-        blocks: impl IntoIterator<Item = (&'a Header, BlockOutcome)>,
-    ) -> bool {
-        let (mut history_hash, mut parent) = (base.history_hash, base.get_outcome());
-        for (header, outcome) in blocks {
-            if header.parent_state_hash.is_none() {
-                history_hash = Some(parent.extend_history(history_hash));
-            } else if outcome.is_void
-                || outcome.applied_commit_count.is_some()
-                || header.parent_state_hash != Some(parent.state_hash)
-            {
-                return false;
-            }
-            parent = outcome;
-        }
-        (history_hash, parent) == (self.history_hash, self.get_outcome())
+    /// Returns the hash chain over the outcomes of the ancestors, or `None` unless execution is deferred.
+    pub fn history_hash(&self) -> Option<Hash32> {
+        self.history_hash
     }
 }

@@ -15,8 +15,8 @@ use surge_ledger::{LedgerState, LedgerSummary, OutputSet, PoolId, ProtocolVersio
 use crate::praos::Nonces;
 use crate::stake::ValidatorSet;
 use crate::{
-    Anchor, AppliedBlock, BlockBody, ChainConfig, CommittedEb, EpochContext, Header, Parameters,
-    PraosState, StakeSnapshot, VoidBody,
+    Anchor, AppliedBlock, BlockBody, BlockHash, ChainConfig, CommittedEb, EpochContext, Header,
+    Parameters, PraosState, StakeSnapshot, VoidBody,
 };
 
 /// Why a summary does not yield the state that it describes.
@@ -113,6 +113,48 @@ struct AnchorSummary {
     snapshot_index: u64,
     #[n(2)]
     epoch_nonce: Hash32,
+}
+
+/// The inputs of a state hash.
+#[derive(Clone, Debug, Encode, Decode)]
+pub(crate) struct StateFields {
+    #[n(0)]
+    hash: BlockHash,
+    #[n(1)]
+    ledger_hash: Hash32,
+    #[n(2)]
+    last_committed_eb: Option<CommittedEb>,
+    #[n(3)]
+    nonces: Nonces,
+    #[n(4)]
+    counters: BTreeMap<PoolId, u64>,
+    /// The hash, the snapshot index and the epoch nonce of each anchor.
+    #[n(5)]
+    pub anchors: Vec<(BlockHash, u64, Hash32)>,
+    /// The index, the digest and the parameters of each stake snapshot.
+    #[n(6)]
+    pub snapshots: Vec<(u64, Hash32, Parameters)>,
+    #[n(7)]
+    execution: Option<(Hash32, bool)>,
+    #[n(8)]
+    applied_commit_count: Option<usize>,
+}
+
+impl StateFields {
+    pub fn compute_hash(&self) -> Hash32 {
+        let mut content = codec::encode(&(
+            self.hash,
+            self.ledger_hash,
+            self.last_committed_eb,
+            self.nonces,
+            &self.counters,
+            &self.anchors,
+            &self.snapshots,
+        ));
+        content.extend(self.execution.iter().flat_map(codec::encode));
+        content.extend(self.applied_commit_count.iter().flat_map(codec::encode));
+        Hash32::digest_parts("surge/state", &[&content])
+    }
 }
 
 /// Validator sets by snapshot index.
@@ -262,32 +304,32 @@ impl AppliedBlock {
         self.history_hash.map(|hash| (hash, self.is_void()))
     }
 
-    pub(super) fn compute_state_hash(&self) -> Hash32 {
-        let sets = self.collect_validator_sets();
-        let snapshots: Vec<_> = sets
-            .iter()
-            .map(|(index, set)| (index, set.stake.snapshot().digest(), &*set.parameters))
-            .collect();
-        let anchors: Vec<_> = self
-            .anchors
-            .iter()
-            .map(|Anchor { header, context }| {
-                (header.hash(), context.snapshot_index, context.nonce)
-            })
-            .collect();
-        let mut content = codec::encode(&(
-            self.hash,
-            self.ledger.state_hash(),
-            self.last_committed_eb,
-            self.praos.nonces,
-            &*self.praos.counters,
-            anchors,
-            snapshots,
-        ));
-        content.extend(self.get_execution_summary().iter().flat_map(codec::encode));
-        let applied_commit_count = self.get_outcome().applied_commit_count;
-        content.extend(applied_commit_count.iter().flat_map(codec::encode));
-        Hash32::digest_parts("surge/state", &[&content])
+    pub(crate) fn collect_state_fields(&self) -> StateFields {
+        let sets = self.collect_validator_sets().into_iter();
+        let anchors = self.anchors.iter();
+        StateFields {
+            hash: self.hash,
+            ledger_hash: self.ledger.state_hash(),
+            last_committed_eb: self.last_committed_eb,
+            nonces: self.praos.nonces,
+            counters: BTreeMap::clone(&self.praos.counters),
+            anchors: anchors
+                .map(|Anchor { header, context }| {
+                    (header.hash(), context.snapshot_index, context.nonce)
+                })
+                .collect(),
+            snapshots: sets
+                .map(|(index, set)| {
+                    (
+                        index,
+                        set.stake.snapshot().digest(),
+                        Parameters::clone(&set.parameters),
+                    )
+                })
+                .collect(),
+            execution: self.get_execution_summary(),
+            applied_commit_count: self.get_outcome().applied_commit_count,
+        }
     }
 
     fn collect_validator_sets(&self) -> BTreeMap<u64, ValidatorSet> {

@@ -13,7 +13,7 @@ use surge_ledger::{PoolId, Slot};
 
 pub use self::leader::{LeaderProof, evaluate_leadership};
 pub use self::ties::{TieRank, break_tie};
-use crate::stake::ValidatorSet;
+use crate::stake::{ValidatorSet, hash_validators};
 use crate::{
     BlockBody, BlockHash, ChainConfig, ChainRule, Committee, EbProposalError, EpochContext, Header,
     Height, KesError, Parameters, Timing,
@@ -57,6 +57,8 @@ pub enum HeaderError {
     RevokedCertificate { actual: u64, minimum: u64 },
     #[error("parent_state_hash must be absent exactly if execution is deferred")]
     StateHashPresence,
+    #[error("next_validators_hash requires protocol version 5")]
+    ValidatorsHashPresence,
     #[error(transparent)]
     Proposal(#[from] EbProposalError),
     #[error(transparent)]
@@ -172,6 +174,26 @@ impl PraosState {
     /// Returns whether [`Self::get_epoch_context`] knows the next epoch.
     pub fn has_next_snapshot(&self) -> bool {
         self.next_validators.is_some()
+    }
+
+    /// Returns [`EpochContext::hash_validators`] of the next epoch, if that is known.
+    pub fn hash_next_validators(&self) -> Option<Hash32> {
+        let (next, index) = (
+            self.next_validators.as_ref()?,
+            self.context.snapshot_index.checked_add(1)?,
+        );
+        Some(hash_validators(
+            index,
+            next.stake.snapshot().digest(),
+            &next.parameters,
+        ))
+    }
+
+    /// Returns the `next_validators_hash` in the header of a child at `slot`.
+    pub fn get_header_validators_hash(&self, config: &ChainConfig, slot: Slot) -> Option<Hash32> {
+        let is_stated = config.get_epoch(slot) == self.context.epoch
+            && self.context.parameters.rules().has_validator_attestations;
+        self.hash_next_validators().filter(|_| is_stated)
     }
 
     /// Returns the committee of the previous, current or next snapshot.
@@ -320,6 +342,10 @@ fn check_declarations(
     ensure!(
         header.parent_state_hash.is_none() == config.is_execution_deferred(parameters),
         HeaderError::StateHashPresence
+    );
+    ensure!(
+        header.next_validators_hash.is_none() || parameters.rules().has_validator_attestations,
+        HeaderError::ValidatorsHashPresence
     );
     if let Some(proposal) = &header.proposal {
         ensure!(

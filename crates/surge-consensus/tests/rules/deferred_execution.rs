@@ -185,32 +185,24 @@ fn a_state_authenticates_the_outcome_of_every_ancestor() {
                 ..BlockContent::default()
             },
         );
-        // `verify_history` reads only the presence of `parent_state_hash`.
-        let header = tip.header.clone().unwrap();
-        let fields = HeaderFields {
-            parent_state_hash: None,
-            ..(*header).clone()
-        };
-        (
-            Header::sign_fields(&network.config, fields, &mut network.get_pool_keys(0)).unwrap(),
-            tip.get_outcome(),
-        )
+        BlockLink::from_block(&tip).unwrap()
     });
-    let verify = |blocks: &[(Header, BlockOutcome)]| {
-        tip.verify_history(
-            &network.genesis_block,
-            blocks.iter().map(|(header, outcome)| (header, *outcome)),
-        )
-    };
-    assert!(verify(&blocks) && !verify(&blocks[1..]));
-    for index in 0..blocks.len() {
-        let [mut wrong_flag, mut wrong_hash] = [blocks.clone(), blocks.clone()];
-        wrong_flag[index].1.is_void ^= true;
-        wrong_hash[index].1.state_hash.0[0] ^= 1;
-        assert!(!verify(&wrong_flag) && !verify(&wrong_hash));
-        let mut wrong_count = blocks.clone();
-        wrong_count[index].1.applied_commit_count = Some(1);
-        assert!(!verify(&wrong_count));
+    let genesis = &network.genesis_block;
+    assert!(blocks[0].has_parent(genesis.hash, genesis.get_outcome(), None));
+    assert!(!blocks[2].follows_link(&blocks[0]));
+    for [parent, child] in blocks.array_windows() {
+        assert!(child.follows_link(parent));
+        let edits: [fn(&mut BlockLink); 4] = [
+            |link| link.outcome.is_void ^= true,
+            |link| link.outcome.state_hash.0[0] ^= 1,
+            |link| link.outcome.applied_commit_count = Some(1),
+            |link| link.history_hash = None,
+        ];
+        for edit in edits {
+            let mut wrong = parent.clone();
+            edit(&mut wrong);
+            assert!(!child.follows_link(&wrong));
+        }
     }
 }
 

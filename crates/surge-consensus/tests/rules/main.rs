@@ -11,6 +11,7 @@ macro_rules! assert_error {
 mod commits;
 mod deferred_execution;
 mod endorser_blocks;
+mod epoch_proofs;
 mod formats;
 mod genesis;
 mod parameter_updates;

@@ -58,6 +58,7 @@ fn a_header_is_valid_exactly_from_the_end_of_the_gap() {
         let (slot, pool_index, proof) =
             network.find_leader(&network.genesis_block, parent.slot + 7);
         let draft = HeaderDraft {
+            next_validators_hash: None,
             slot,
             height: parent.height + 1,
             parent_hash: parent.hash,

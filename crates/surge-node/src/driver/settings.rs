@@ -22,6 +22,8 @@ pub fn build_settings(node_config: &NodeConfig, addresses: ConfiguredAddresses) 
             height: trusted.height.get(),
             hash: trusted.hash,
         }),
+        trusted_committees: (node_config.trusted_checkpoint).and_then(|trusted| trusted.committees),
+        fetches_history: config.fetch_history,
         memory_budget_bytes: node_config
             .memory_budget_mb
             .map(|megabytes| u64::from(megabytes) * 1_000_000),

@@ -71,6 +71,13 @@ impl ReleasedNode {
             assert!(indexed.eq(replayed.ledger.iter_references(&key, false)));
         }
 
+        let mut child = state.confirmed.as_ref().into();
+        for height in (0..state.confirmed.height).rev() {
+            let parent = database.get_confirmed_block(height).unwrap().unwrap();
+            assert!(parent.is_parent_of(&surge_protocol::ConfirmedBlock::to_link(&child).unwrap()));
+            child = parent;
+        }
+
         let mut blocks = vec![state.confirmed.clone()];
         for header in &state.headers {
             if let Some(parent) = blocks.iter().find(|block| block.hash == header.parent_hash) {

@@ -2,12 +2,12 @@
 
 use std::{mem, sync::Arc};
 
-use surge_consensus::{AppliedBlock, BlockHash, Checkpoint, Header, Height, Timestamp};
+use surge_consensus::{BlockHash, Checkpoint, Header, Height, Timestamp};
 use surge_ledger::Slot;
 use tracing::info;
 
 use super::{Chain, ChainPoint, confirmation::Confirmation};
-use crate::{Effects, PeerId, Problem, SnapshotImport};
+use crate::{Effects, HistorySource, PeerId, Problem, Record, SnapshotImport};
 
 /// Which blocks the chain fetches and executes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,8 +18,8 @@ pub(crate) enum ReplayMode {
     /// cannot be executed yet, but their data can arrive meanwhile.
     AwaitingSnapshot {
         height: Height,
-        /// A final block below `height`, with the state hash that a quorum has vouched for. It is
-        /// confirmed at any depth, because it is deep on the voters' chain.
+        /// The newest executed ancestor of that block, with the state hash that a quorum has vouched for. It is
+        /// selected, and confirmed at any depth, because it is deep on the voters' chain.
         proved_ancestor: Option<Checkpoint>,
     },
 }
@@ -35,11 +35,18 @@ impl Chain {
         matches!(self.replay_mode, ReplayMode::AwaitingSnapshot { height, .. } if height > self.tree.root().height)
     }
 
-    /// Confirms the blocks of `import`.
-    pub fn write_snapshot_import(&mut self, effects: &mut Effects, import: Arc<SnapshotImport>) {
+    /// Confirms the blocks of `import`, in one write with the record of the unlinked `history`.
+    pub fn write_snapshot_import(
+        &mut self,
+        effects: &mut Effects,
+        import: Arc<SnapshotImport>,
+        history: Record,
+    ) {
         info!(heights = ?import.heights(), "adopting a snapshot");
         self.confirmations
-            .push_back(Confirmation::start_snapshot_import(effects, import));
+            .push_back(Confirmation::start_snapshot_import(
+                effects, import, history,
+            ));
     }
 
     pub fn is_execution_lagging(&self, effects: &Effects) -> bool {
@@ -70,6 +77,18 @@ impl Chain {
     pub fn find_unconfirmed_required_block(&self) -> Option<ChainPoint> {
         self.required_history
             .find_block_above(self.tree.root().height)
+    }
+
+    /// Iterates over the blocks of the restart, the signing record and the trusted checkpoint.
+    pub fn iter_required_blocks(&self) -> impl Iterator<Item = ChainPoint> {
+        self.required_history.iter_blocks().map(|(_, point)| point)
+    }
+
+    /// Returns the height of the trusted checkpoint until it is confirmed.
+    pub fn find_trusted_height(&self) -> Option<Height> {
+        let mut blocks = self.required_history.iter_blocks();
+        let (_, point) = blocks.find(|(source, _)| *source == HistorySource::TrustedCheckpoint)?;
+        (point.height > self.tree.root().height).then_some(point.height)
     }
 
     /// Returns whether verified headers put `hash` on one chain with every required block.
@@ -124,14 +143,13 @@ impl Chain {
         self.tree.iter_ancestry(hash)
     }
 
-    /// Returns the newest executed ancestor of a linked, unexecuted block, and the headers after it.
-    pub fn split_ancestry(&self, hash: &BlockHash) -> Option<(Arc<AppliedBlock>, Vec<Header>)> {
+    /// Returns the headers after the newest executed ancestor of a linked, unexecuted block, up to that block.
+    pub fn list_unexecuted_headers(&self, hash: &BlockHash) -> Option<Vec<Header>> {
         let ancestry = self.tree.iter_ancestry(hash);
         let unexecuted =
             ancestry.take_while(|header| self.tree.get_applied(&header.hash()).is_none());
         let mut headers = Vec::from_iter(unexecuted.cloned());
         headers.reverse();
-        let base = self.tree.get_applied(&headers.first()?.parent_hash)?;
-        self.is_linked(hash).then(|| (base.clone(), headers))
+        (!headers.is_empty() && self.is_linked(hash)).then_some(headers)
     }
 }

@@ -40,12 +40,16 @@ impl Confirmation {
     }
 
     /// Issues the only write of `import`.
-    pub fn start_snapshot_import(effects: &mut Effects, import: Arc<SnapshotImport>) -> Self {
+    pub fn start_snapshot_import(
+        effects: &mut Effects,
+        import: Arc<SnapshotImport>,
+        history: Record,
+    ) -> Self {
         Self {
             newest_block: import.target.clone(),
             is_snapshot_import: true,
             transaction_count: 0,
-            ticket: effects.write_urgently(vec![Record::SnapshotImport(import)]),
+            ticket: effects.write_urgently(vec![history, Record::SnapshotImport(import)]),
             unwritten_blocks: VecDeque::new(),
         }
     }

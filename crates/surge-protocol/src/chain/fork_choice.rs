@@ -83,8 +83,15 @@ impl Chain {
 
         // A snapshot must extend the confirmed block, so a node that skips first leaves every fork
         // that finality has ruled out.
-        let final_prefix = (self.is_awaiting_snapshot() && self.tree.contains(&finalized.block))
-            .then(|| self.tree.create_view(finalized.block, &self.view));
+        let proved_ancestor = match self.replay_mode {
+            ReplayMode::AwaitingSnapshot {
+                proved_ancestor, ..
+            } => proved_ancestor,
+            _ => None,
+        };
+        let final_prefix = (proved_ancestor.into_iter().chain([finalized]))
+            .find(|checkpoint| self.is_awaiting_snapshot() && self.tree.contains(&checkpoint.block))
+            .map(|checkpoint| self.tree.create_view(checkpoint.block, &self.view));
         let current_slot = self.config.get_slot(effects.now);
         let tip = final_prefix.map_or_else(
             || self.select_heaviest_tip(current_slot),
@@ -103,12 +110,7 @@ impl Chain {
             self.events
                 .push_back(ChainEvent::ViewChanged(self.view.clone()));
         }
-        let proved_ancestor = match self.replay_mode {
-            ReplayMode::AwaitingSnapshot {
-                proved_ancestor, ..
-            } => proved_ancestor,
-            _ => None,
-        };
+
         let checkpoints = [justified, finalized, pending_finalized, older_finalized];
         for checkpoint in checkpoints.into_iter().chain(proved_ancestor) {
             if let Some(block) = self.view.get_block(checkpoint.height)

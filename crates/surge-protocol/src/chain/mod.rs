@@ -350,11 +350,13 @@ impl Chain {
             is_tip_executed,
             required_block.is_some(),
         );
-        self.required_history.request_ancestors(
-            effects,
-            &self.tree,
-            self.header_sync.iter_peer_tips(),
-        );
+        if !self.is_awaiting_snapshot() {
+            self.required_history.request_ancestors(
+                effects,
+                &self.tree,
+                self.header_sync.iter_peer_tips(),
+            );
+        }
         if effects.now >= self.next_prune_time {
             self.next_prune_time = effects.now + PRUNE_INTERVAL;
             self.tree.prune_unapplied(

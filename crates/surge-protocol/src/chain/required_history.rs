@@ -65,6 +65,10 @@ impl RequiredHistory {
         history
     }
 
+    pub fn iter_blocks(&self) -> impl Iterator<Item = (HistorySource, ChainPoint)> {
+        self.blocks.iter().map(|block| (block.source, block.point))
+    }
+
     /// Returns the highest required block, if it is above `height`.
     pub fn find_block_above(&self, height: Height) -> Option<ChainPoint> {
         (self.linked_hashes.last_key_value().map(create_point))

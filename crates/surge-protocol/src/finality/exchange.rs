@@ -74,6 +74,13 @@ impl Finality {
         Some(self.config.get_round_start(round))
     }
 
+    /// Iterates over the unverified links of the peers' newest justified and finalized checkpoints.
+    pub(crate) fn iter_claims(&self) -> impl Iterator<Item = (PeerId, CheckpointLink)> {
+        self.peers.iter().flat_map(|(&id, peer)| {
+            (peer.status.iter().flatten()).map(move |certificate| (id, certificate.link))
+        })
+    }
+
     /// Adds a mesh peer and sends it the newest certificates.
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId) {
         self.peers.insert(peer, Peer::default());

@@ -23,6 +23,8 @@ pub const ENCODE_SEGMENT: Duration = Duration::from_millis(3);
 pub const CREATE_SNAPSHOT: Duration = Duration::from_millis(600);
 /// Encoding or decoding one chunk of a snapshot, or adding it to the state hash.
 pub const PROCESS_CHUNK: Duration = Duration::from_millis(1);
+/// The VRF proof and the signatures of a header.
+pub const VERIFY_HEADER: Duration = Duration::from_micros(300);
 pub const VERIFY_CERTIFICATE: Duration = Duration::from_millis(2);
 /// One vote in a batch. A batch also costs [`VERIFY_CERTIFICATE`].
 pub const VERIFY_VOTE: Duration = Duration::from_micros(150);

@@ -175,6 +175,7 @@ impl Node {
             (self.chain.has_state_mismatch())
                 .then_some(crate::Problem::StateHashMismatch)
                 .or_else(|| self.finality.find_problem(self.chain.view())),
+            self.sync.history.find_problem(),
             self.sync.get_problem(),
             self.finality.find_cool_down(),
             (self.pool_keys.is_some() && self.finality.has_unknown_votes())
@@ -347,7 +348,7 @@ impl Node {
                 self.finality
                     .handle_job_result(effects, self.chain.view(), result)
             }
-            JobResult::Sync(result) => self.sync.handle_job_result(effects, result),
+            JobResult::Sync(result) => self.sync.handle_job_result(effects, &self.chain, result),
             JobResult::Done(()) => {}
         }
     }

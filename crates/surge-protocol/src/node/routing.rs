@@ -197,15 +197,19 @@ impl Node {
             diffusion,
             ..
         } = self;
-        sync.backfill.handle_tick(effects);
+        sync.advance_history(effects, chain);
         let step = sync
             .snapshot
             .handle_tick(effects, chain, finality, diffusion);
         finality.demand_proof(step.unproved_height);
         chain.set_replay_mode(effects, step.replay_mode);
         if let Some(import) = step.import {
-            sync.backfill.add_snapshot_import(effects, &import);
-            chain.write_snapshot_import(effects, import);
+            if let Some(certificate) = &import.certificate {
+                finality.handle_certificate(effects, chain.view(), certificate);
+            }
+            sync.backfill.add_snapshot_import(effects, &import.snapshot);
+            let history = sync.history.add_import(import.unlinked);
+            chain.write_snapshot_import(effects, import.snapshot, history);
         }
         sync.update_status(
             effects,

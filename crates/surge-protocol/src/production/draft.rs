@@ -92,6 +92,10 @@ impl Drafter {
             height: self.tip.height + 1,
             parent_hash: self.tip.hash,
             parent_state_hash: self.tip.get_header_state_hash(&self.config, self.slot),
+            next_validators_hash: self
+                .tip
+                .praos
+                .get_header_validators_hash(&self.config, self.slot),
             eb_tip,
             proposal,
         };

@@ -109,6 +109,7 @@ impl Producer {
                 height: parent.height + 1,
                 parent_hash: parent.hash(),
                 parent_state_hash: None,
+                next_validators_hash: praos.get_header_validators_hash(&self.config, slot),
                 eb_tip: endorsement.find_newest_announcement(parent),
                 proposal: None,
             };

@@ -1,15 +1,18 @@
 //! The confirmed blocks whose transactions a node does not know, because it imported a snapshot.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    iter,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use foldhash::{HashMap, HashSet};
 use minicbor::{Decode, Encode};
-use surge_consensus::{
-    AppliedBlock, BlockBody, BlockOutcome, CommittedEb, EbData, Height, SnapshotBlock,
-};
+use surge_consensus::{AnnouncementId, AppliedBlock, BlockBody, BlockLink, EbData, Height};
 use surge_ledger::{LedgerState, Slot, TransactionId, VerifiedTransaction, restore_transaction};
 
-use super::{Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb};
+use super::{Admission, AdmissionStatus};
 
 /// The snapshot blocks whose transactions the store has not indexed yet.
 ///
@@ -22,6 +25,9 @@ pub struct HistoryGap {
     /// The slot in which the latest import happened.
     #[n(1)]
     import_slot: Slot,
+    /// By the end of each range: the last committed EB before its start. Absent in disk formats 2 to 5.
+    #[n(2)]
+    committed_ids: Option<BTreeMap<Height, Option<AnnouncementId>>>,
 }
 
 impl HistoryGap {
@@ -76,29 +82,88 @@ impl HistoryGap {
         excluded
     }
 
+    /// Returns the least range that contains `heights` and every skipped block.
+    pub fn extend_heights(&self, heights: Range<Height>) -> Range<Height> {
+        match self.ranges.first().zip(self.ranges.last()) {
+            Some((first, last)) if heights.is_empty() => first.start..last.end,
+            Some((first, last)) => heights.start.min(first.start)..heights.end.max(last.end),
+            None => heights,
+        }
+    }
+
+    /// Returns the heights that the import of the block at `height` has skipped, and that remain.
+    pub fn find_range(&self, height: Height) -> Option<Range<Height>> {
+        (self.ranges.iter().find(|range| range.contains(&height))).cloned()
+    }
+
+    /// Returns `height`, or if an import has skipped it, the last height of that import.
+    pub fn skip_to_last(&self, height: Height) -> Height {
+        self.find_range(height)
+            .map_or(height, |heights| heights.end - 1)
+    }
+
+    /// Iterates over `heights`, with only the last of the blocks that each import has skipped.
+    pub fn iter_skipping(&self, heights: RangeInclusive<Height>) -> impl Iterator<Item = Height> {
+        let first = self.skip_to_last(*heights.start());
+        iter::successors(Some(first), |height| Some(self.skip_to_last(height + 1)))
+            .take_while(move |height| height <= heights.end())
+    }
+
     pub fn add_snapshot_import(&mut self, import: &SnapshotImport) {
         self.ranges.push(import.heights());
         self.import_slot = self.import_slot.max(import.slot);
+        let committed_id = import.base.last_committed_eb.map(|eb| eb.id);
+        (self.committed_ids.get_or_insert_default()).insert(import.heights().end, committed_id);
     }
 
-    /// Removes `height` if it is the first, and returns whether it was.
-    pub fn remove_first(&mut self, height: Height) -> bool {
-        let is_first = self.first_height() == Some(height);
-        if is_first {
-            self.ranges[0].start += 1;
-            self.ranges.retain(|range| !range.is_empty());
+    /// Returns whether the first commit of `body`, which is that of the block at `height`, follows the
+    /// last committed EB. Returns `None` unless that block is the first. Voters check the rest of the order.
+    pub fn is_commit_in_order(&self, height: Height, body: &BlockBody) -> Option<bool> {
+        let range = self.ranges.first().filter(|range| range.start == height)?;
+        let committed_id = self.committed_ids.as_ref()?.get(&range.end)?;
+        Some(
+            (body.commits().first())
+                .is_none_or(|commit| commit.announcement.parent == *committed_id),
+        )
+    }
+
+    /// Removes the block of `data` if it is the first, and returns whether it was.
+    pub fn remove_first(&mut self, data: &BlockData) -> bool {
+        let Some(range) = (self.ranges.first_mut()).filter(|range| range.start == data.height)
+        else {
+            return false;
+        };
+        range.start += 1;
+        let ids = self.committed_ids.get_or_insert_default();
+        if range.is_empty() {
+            ids.remove(&range.end);
+            self.ranges.remove(0);
+        } else if let Some(commit) = data.body.commits()[..data.endorser_blocks.len()].last() {
+            ids.insert(range.end, Some(commit.announcement.id()));
         }
-        is_first
+        true
     }
 }
 
-/// Consecutive finalized blocks after the confirmed one, and the state after the last.
+/// The skipped blocks of one import whose headers the node has yet to fetch.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct UnlinkedHistory {
+    /// The blocks without a link. Those before and after this range have one.
+    #[n(0)]
+    pub heights: Range<Height>,
+    /// The epochs of the skipped blocks whose proofs are missing.
+    #[n(1)]
+    pub snapshot_indexes: Range<u64>,
+}
+
+/// The state after a finalized block, which replaces that of the confirmed one.
 #[derive(Debug)]
 pub struct SnapshotImport {
-    /// The last committed EB before the first of `blocks`.
-    pub base_committed_eb: Option<CommittedEb>,
-    /// Ends with `target`.
-    pub blocks: Vec<(SnapshotBlock, BlockOutcome)>,
+    /// The confirmed block.
+    pub base: Arc<AppliedBlock>,
+    /// The links after `base` that no [`Record::BlockLinks`](super::Record::BlockLinks) has stored, and that
+    /// are not [unlinked](UnlinkedHistory). They end with that of `target`.
+    pub links: Vec<BlockLink>,
     /// Restored from a snapshot, so it has no diffs.
     pub target: Arc<AppliedBlock>,
     /// The current slot.
@@ -107,47 +172,7 @@ pub struct SnapshotImport {
 
 impl SnapshotImport {
     pub fn heights(&self) -> Range<Height> {
-        let end = self.target.height + 1;
-        end - self.blocks.len() as Height..end
-    }
-
-    /// Iterates over the blocks with their index entries, whose transaction counts are 0.
-    pub fn iter_entries(&self) -> impl Iterator<Item = (&SnapshotBlock, ConfirmedBlock)> {
-        let mut committed = self.base_committed_eb;
-        self.blocks.iter().map(move |(block, outcome)| {
-            let is_in_order = block.check_commit_order(committed).is_ok();
-            let applied_count = match outcome.is_void {
-                true => outcome.applied_commit_count.unwrap_or(0),
-                false => block.commits.len(),
-            };
-            if let Some(last) = block.commits.iter().take(applied_count).next_back() {
-                committed = Some(last.committed);
-            }
-            let commits = block.commits.iter().zip(block.body.commits());
-            let endorser_blocks = commits.map(|(verified, commit)| ConfirmedEb {
-                announcement_id: verified.id,
-                hash: commit.announcement.proposal.eb.hash,
-                transaction_count: 0,
-                signer_stake: verified.signer_stake,
-                total_stake: verified.context.committee.total_stake(),
-            });
-            let entry = ConfirmedBlock {
-                hash: block.header.hash(),
-                header: Some(block.header.clone()),
-                state_hash: outcome.state_hash,
-                void_ebs: outcome.is_void.then(|| {
-                    endorser_blocks
-                        .clone()
-                        .skip(applied_count)
-                        .filter(|_| is_in_order)
-                        .map(|eb| eb.hash)
-                        .collect()
-                }),
-                endorser_blocks: endorser_blocks.take(applied_count).collect(),
-                transaction_count: 0,
-            };
-            (block, entry)
-        })
+        self.base.height + 1..self.target.height + 1
     }
 }
 
@@ -155,8 +180,10 @@ impl SnapshotImport {
 #[derive(Clone, Debug)]
 pub struct BlockData {
     pub height: Height,
+    /// The signed body.
     pub body: BlockBody,
-    /// One element per commit of the body.
+    pub is_void: bool,
+    /// One element per commit that took effect.
     pub endorser_blocks: Vec<Arc<EbData>>,
 }
 
@@ -167,7 +194,7 @@ impl BlockData {
             .endorser_blocks
             .iter()
             .flat_map(|eb| eb.iter_transactions());
-        let own = self.body.transactions().iter().map(|bytes| {
+        let own = (self.body.transactions().iter().filter(|_| !self.is_void)).map(|bytes| {
             restore_transaction(bytes).expect("the transactions of a valid block decode")
         });
         endorsed.cloned().chain(own).collect()

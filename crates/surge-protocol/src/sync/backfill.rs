@@ -7,7 +7,7 @@ use std::{collections::VecDeque, mem, ops::Range, sync::Arc};
 
 use surge_consensus::{BlockBody, EbCommit, Header, Height, Timestamp};
 
-use super::SyncJobResult;
+use super::{SyncJobResult, history::HistorySync};
 use crate::diffusion::{Demand, Diffusion, ENTRY_OVERHEAD_BYTES, EbDemand, EbStatus};
 use crate::{
     BlockData, ChainView, ConfirmedBlock, Effects, HistoryGap, Job, JobPriority, Metric,
@@ -24,23 +24,34 @@ struct IncompleteBlock {
     header: Header,
     is_void: bool,
     applied_commit_count: usize,
-    /// False for a body that is void by the order of its commits. No node keeps its EBs.
-    needs_ebs: bool,
+    /// False for a body that is void by the order of its commits. No node keeps its EBs. A link does not tell that.
+    needs_ebs: Option<bool>,
 }
 
 impl IncompleteBlock {
     fn from_entry(block: ConfirmedBlock) -> Option<Self> {
-        let needs_ebs = !block.is_void() || block.iter_eb_hashes().next().is_some();
+        let applied_commit_count = block.get_outcome().applied_commit_count.unwrap_or(0);
+        let needs_ebs = match !block.is_void()
+            || applied_commit_count > 0
+            || block.iter_eb_hashes().next().is_some()
+        {
+            false if block.linked_outcome.is_some() => None,
+            needs_ebs => Some(needs_ebs),
+        };
         Some(Self {
             is_void: block.is_void(),
-            applied_commit_count: block.endorser_blocks.len(),
+            applied_commit_count,
             needs_ebs,
             header: block.header?,
         })
     }
 
     fn get_required_commits<'a>(&self, body: &'a BlockBody) -> &'a [EbCommit] {
-        if self.needs_ebs { body.commits() } else { &[] }
+        if self.needs_ebs == Some(true) {
+            body.commits()
+        } else {
+            &[]
+        }
     }
 }
 
@@ -52,6 +63,9 @@ pub(crate) struct Backfill {
     heights: Range<Height>,
     /// The heights among them whose transactions the store must also index.
     gap: HistoryGap,
+    fetches_gap: bool,
+    /// The first height that waits for [`HistorySync`], and the number of links that it lacks.
+    unlinked: Option<(Height, u64)>,
     /// The selected chain is complete below this height.
     next_height: Height,
     /// The blocks from `next_height` on.
@@ -69,12 +83,20 @@ pub(crate) struct Backfill {
 }
 
 impl Backfill {
-    pub(super) fn new(view: Arc<ChainView>, recovered: &RecoveredState) -> Self {
+    pub(super) fn new(view: Arc<ChainView>, recovered: &RecoveredState, fetches_gap: bool) -> Self {
+        let mut heights = recovered.backfill_heights.clone();
+        // An earlier run may have passed the gap without fetching it.
+        if fetches_gap {
+            heights = recovered.history_gap.extend_heights(heights);
+        }
         Self {
+            fetches_gap,
+            unlinked: (recovered.unlinked_history.first())
+                .map(|history| (history.heights.start, 0)),
             gap: recovered.history_gap.clone(),
             view,
-            next_height: recovered.backfill_heights.start,
-            heights: recovered.backfill_heights.clone(),
+            next_height: heights.start,
+            heights,
             repair: None,
             progress_time: None,
             window: VecDeque::new(),
@@ -145,7 +167,13 @@ impl Backfill {
         (deadline <= effects.now).then_some(Problem::BackfillStalled(self.next_height))
     }
 
-    pub fn handle_tick(&mut self, effects: &Effects) {
+    pub(super) fn handle_tick(&mut self, effects: &Effects, history: &HistorySync) {
+        let unlinked = history
+            .get_first_height()
+            .map(|height| (height, history.count_blocks()));
+        if mem::replace(&mut self.unlinked, unlinked) != unlinked {
+            (self.progress_time, self.needs_advance) = (None, true);
+        }
         self.progress_time =
             (self.count_blocks() > 0).then(|| self.progress_time.unwrap_or(effects.now));
         self.needs_advance |= self.repair.is_some();
@@ -176,6 +204,19 @@ impl Backfill {
         if !mem::take(&mut self.needs_advance) {
             return None;
         }
+        if !self.fetches_gap
+            && self.window.is_empty()
+            && let Some(heights) = self.gap.find_range(self.next_height)
+        {
+            (self.next_height, self.needs_advance) = (heights.end, true);
+        }
+        if let Some(block) = self.window.front_mut()
+            && block.needs_ebs.is_none()
+            && let Some(body) = diffusion.get_body(&block.header.hash())
+        {
+            block.needs_ebs =
+                Some(self.gap.is_commit_in_order(block.header.height, &body) == Some(true));
+        }
         let pending_bytes: u64 = self.pending_writes.iter().map(|(_, bytes)| bytes).sum();
         if pending_bytes < effects.limits.sync.max_backfill_write_bytes
             && let Some(block) = self.window.front()
@@ -186,11 +227,10 @@ impl Backfill {
             let size = u64::from(data.body.size()) + ENTRY_OVERHEAD_BYTES as u64;
             self.pending_writes
                 .push_back((ticket, size + sizes.sum::<u64>()));
-            if self.gap.remove_first(data.height) {
-                if block.is_void {
-                    data.body = BlockBody::default();
-                    data.endorser_blocks.truncate(block.applied_commit_count);
-                }
+            if block.is_void {
+                data.endorser_blocks.truncate(block.applied_commit_count);
+            }
+            if self.gap.remove_first(&data) {
                 effects.write(vec![Record::IndexSnapshotBlock(data)]);
             }
             self.window.pop_front();
@@ -243,7 +283,13 @@ impl Backfill {
 
     fn extend_window(&mut self, effects: &mut Effects) {
         let height = self.get_window_end();
-        if self.window.len() == WINDOW_BLOCK_COUNT || height >= self.heights.end {
+        let is_deferred = match self.fetches_gap {
+            true => self
+                .unlinked
+                .is_some_and(|(first_height, _)| height >= first_height),
+            false => self.gap.contains(height),
+        };
+        if self.window.len() == WINDOW_BLOCK_COUNT || height >= self.heights.end || is_deferred {
             return;
         }
         // The confirmed block may be restored, and only the store then knows a void body's EBs.
@@ -331,6 +377,7 @@ fn store_complete_block(
     let data = BlockData {
         height: header.height,
         body,
+        is_void: block.is_void,
         endorser_blocks,
     };
     Some((data, effects.write(records.collect())))

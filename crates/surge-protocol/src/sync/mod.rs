@@ -2,70 +2,65 @@
 //!
 //! [`status`] decides whether its chain is current, and [`readiness`] what its problems permit. A
 //! node that would replay for too long uses [`snapshot`] sync instead, and [`backfill`] then fetches
-//! the transaction data that it went without.
+//! the transaction data that it went without. If it is epochs behind, [`committees`] authenticates the
+//! snapshot, and [`history`] may fetch the [`links`] of the skipped blocks later.
 
 mod backfill;
+mod committees;
 mod evidence_age;
-mod outcomes;
+mod history;
+mod links;
+mod message;
+mod proof_download;
 pub(crate) mod readiness;
+mod server;
 mod snapshot;
+mod sources;
 mod status;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use minicbor::{CborLen, Decode, Encode};
-use surge_consensus::{BlockError, BlockOutcome, ChainConfig, Checkpoint, Height, SnapshotBlock};
+use surge_consensus::{CertificateError, ChainConfig, Checkpoint, CheckpointCertificate};
+use surge_crypto::Hash32;
 use surge_ledger::PoolId;
 
+pub use self::message::{MAX_LINK_COUNT, ProofPart, SyncMessage};
+pub use self::server::read_reply;
 use self::{
-    backfill::Backfill, evidence_age::EvidenceAge, snapshot::SnapshotSync, status::SyncStatus,
+    backfill::Backfill,
+    evidence_age::EvidenceAge,
+    history::{HistoryJobResult, HistorySync},
+    links::LinkJobResult,
+    proof_download::ReceivedProof,
+    server::SyncServer,
+    snapshot::SnapshotSync,
+    status::{Backlog, SyncStatus},
 };
 use crate::{
-    ChainPoint, ChainView, ConfirmedBlock, Effects, Metric, NodeSettings, PeerId, PeerInfo,
-    Priority, Problem, RecoveredState, VersionedMessage,
+    ChainView, ConfirmedBlock, Effects, Metric, NodeSettings, PeerId, PeerInfo, Priority, Problem,
+    RecoveredState,
     chain::{Chain, ChainMessage},
     clock::Clock,
     finality::Finality,
-    token_bucket::TokenBucket,
 };
-
-/// A peer message about the blocks that snapshot sync does not execute.
-#[derive(Clone, Debug, Encode, Decode, CborLen)]
-pub enum SyncMessage {
-    /// Asks for the outcomes of the blocks from `from_height` to `target`. A node whose chain lacks
-    /// `target` does not answer.
-    #[n(0)]
-    GetOutcomes {
-        #[n(0)]
-        from_height: Height,
-        #[n(1)]
-        target: ChainPoint,
-    },
-    /// The outcomes of consecutive blocks that end with `target`.
-    #[n(1)]
-    Outcomes {
-        #[n(0)]
-        target: ChainPoint,
-        #[n(1)]
-        outcomes: Vec<BlockOutcome>,
-    },
-}
-
-impl VersionedMessage for SyncMessage {}
 
 /// The result of a job of this component.
 #[derive(Clone, Debug)]
 pub enum SyncJobResult {
-    BodiesVerified {
-        target: ChainPoint,
-        result: Result<Vec<SnapshotBlock>, Box<BlockError>>,
-    },
-    /// `source` is the highest executed block that a stored certificate finalizes.
-    StoredProofRead {
-        target: ChainPoint,
-        source: Option<Checkpoint>,
-    },
-    OutcomesRead(PeerId, Option<SyncMessage>),
+    ReplyRead(PeerId, Priority, Option<SyncMessage>),
+    /// The id of a download of links, and the result of its job.
+    Links(u64, LinkJobResult),
+    /// The id of the transfer of an epoch proof, and that proof.
+    ProofVerified(u64, Result<Box<ReceivedProof>, String>),
+    /// The sender of the certificate of an offer, and the hash of the validator set that checked it.
+    CertificateVerified(
+        PeerId,
+        Hash32,
+        Result<Box<CheckpointCertificate>, CertificateError>,
+    ),
+    History(Box<HistoryJobResult>),
+    /// The highest executed block that a stored certificate finalizes.
+    StoredProofRead(Option<Checkpoint>),
     BackfillBlockRead(Option<ConfirmedBlock>),
     DamagedBlockRead(Option<ConfirmedBlock>),
 }
@@ -73,7 +68,6 @@ pub enum SyncJobResult {
 #[derive(Debug)]
 struct Peer {
     is_outbound: bool,
-    outcome_allowance: TokenBucket,
 }
 
 #[derive(Debug)]
@@ -84,7 +78,10 @@ pub(crate) struct Synchronizer {
     /// Whether any peer since the start has claimed a time at which the genesis is no evidence, or has
     /// forwarded such a claim.
     is_genesis_refuted: bool,
+    server: SyncServer,
+    fetches_history: bool,
     pub snapshot: SnapshotSync,
+    pub history: HistorySync,
     pub backfill: Backfill,
 }
 
@@ -102,8 +99,11 @@ impl Synchronizer {
             status: SyncStatus::new(config.clone(), pool_id, effects.now),
             evidence_age: EvidenceAge::new(config.start_time),
             is_genesis_refuted: false,
-            snapshot: SnapshotSync::new(config, settings.snapshot_threshold),
-            backfill: Backfill::new(view, recovered),
+            server: SyncServer::new(settings.link_bytes_per_s),
+            fetches_history: settings.fetches_history,
+            history: HistorySync::new(config.clone(), recovered.unlinked_history.clone()),
+            snapshot: SnapshotSync::new(config, settings, &view),
+            backfill: Backfill::new(view, recovered, settings.fetches_history),
         }
     }
 
@@ -115,7 +115,6 @@ impl Synchronizer {
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
         let state = Peer {
             is_outbound: info.is_outbound,
-            outcome_allowance: outcomes::create_allowance(),
         };
         self.peers.insert(peer, state);
         self.forward_refutation(effects, peer);
@@ -123,6 +122,8 @@ impl Synchronizer {
 
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.peers.remove(&peer);
+        self.server.remove_peer(peer);
+        self.snapshot.committees.remove_peer(peer);
     }
 
     pub fn handle_message(
@@ -133,33 +134,91 @@ impl Synchronizer {
         message: SyncMessage,
     ) {
         match message {
-            SyncMessage::GetOutcomes {
-                from_height,
+            SyncMessage::GetOutcomes { .. } | SyncMessage::Outcomes { .. } => {}
+            SyncMessage::GetLinks { .. }
+            | SyncMessage::GetEpochProof { .. }
+            | SyncMessage::GetCertificate(_) => {
+                self.server.serve_request(effects, view, peer, message)
+            }
+            SyncMessage::Links {
                 target,
+                max_height,
+                links,
             } => {
-                if let Some(state) = self.peers.get_mut(&peer) {
-                    let allowance = &mut state.outcome_allowance;
-                    outcomes::serve_outcomes(effects, allowance, view, peer, from_height, target);
+                let background = self.history.links.as_mut().map(|(download, _)| download);
+                for download in self
+                    .snapshot
+                    .get_link_download()
+                    .into_iter()
+                    .chain(background)
+                {
+                    download.handle_links(effects, peer, target, max_height, &links);
                 }
             }
-            SyncMessage::Outcomes { target, outcomes } => {
-                self.snapshot.handle_outcomes(peer, target, outcomes)
+            SyncMessage::EpochProof {
+                snapshot_index,
+                part,
+            } => {
+                for download in [
+                    &mut self.snapshot.committees.download,
+                    &mut self.history.proofs,
+                ] {
+                    download.handle_part(effects, peer, snapshot_index, part.as_ref());
+                }
             }
+            SyncMessage::Certificate(certificate) => self
+                .snapshot
+                .committees
+                .handle_certificate(peer, certificate),
         }
     }
 
-    pub fn handle_job_result(&mut self, effects: &mut Effects, result: SyncJobResult) {
+    /// Fetches the skipped history once the node has caught up.
+    pub fn advance_history(&mut self, effects: &mut Effects, chain: &Chain) {
+        if self.fetches_history && effects.readiness.may_report_chain() {
+            self.history.handle_tick(effects, chain);
+        }
+        self.backfill.handle_tick(effects, &self.history);
+    }
+
+    pub fn handle_job_result(
+        &mut self,
+        effects: &mut Effects,
+        chain: &Chain,
+        result: SyncJobResult,
+    ) {
+        let committees = &mut self.snapshot.committees;
         match result {
-            SyncJobResult::BodiesVerified { target, result } => {
-                self.snapshot.handle_verification(effects, target, result)
+            SyncJobResult::ReplyRead(peer, priority, Some(reply)) => {
+                effects.send(peer, priority, reply)
             }
-            SyncJobResult::StoredProofRead { target, source } => {
-                self.snapshot.handle_stored_proof(target, source)
+            SyncJobResult::ReplyRead(.., None) => {}
+            SyncJobResult::Links(id, result) => {
+                self.snapshot
+                    .handle_link_result(effects, chain, id, &result);
+                self.history.handle_link_result(effects, id, &result);
             }
-            SyncJobResult::OutcomesRead(peer, Some(reply)) => {
-                effects.send(peer, Priority::Committed, reply)
+            SyncJobResult::ProofVerified(id, result) => {
+                if let Some((peer, proof)) = committees
+                    .download
+                    .handle_verification(effects, id, &result)
+                {
+                    committees.handle_proof(effects, peer, proof);
+                } else if let Some((peer, proof)) = self
+                    .history
+                    .proofs
+                    .handle_verification(effects, id, &result)
+                {
+                    self.history.handle_proof(effects, peer, proof);
+                }
             }
-            SyncJobResult::OutcomesRead(_, None) => {}
+            SyncJobResult::CertificateVerified(peer, hash, result) => {
+                committees.handle_verification(effects, peer, hash, result)
+            }
+            SyncJobResult::StoredProofRead(source) => {
+                self.snapshot.handle_stored_proof(chain, source)
+            }
+            SyncJobResult::History(result) => self.history.handle_job_result(effects, *result),
             SyncJobResult::BackfillBlockRead(block) => self.backfill.handle_stored_block(block),
             SyncJobResult::DamagedBlockRead(block) => self.backfill.start_repair(effects, block),
         }
@@ -223,7 +282,10 @@ impl Synchronizer {
             chain,
             finality,
             has_evidence,
-            has_overdue_eb,
+            Backlog {
+                has_overdue_eb,
+                proved_height: self.snapshot.committees.get_proved_height(),
+            },
         );
     }
 

@@ -1,22 +1,20 @@
 //! Replaces the replay of many blocks by the snapshot of a finalized one.
 //!
-//! The node verifies every header and certificate up to the snapshot. It adopts the snapshot once a
-//! finalized checkpoint covers its block and a quorum has vouched for its state hash. That hash
-//! covers the outcomes of all earlier blocks, so the node checks its executed blocks against it before
-//! it confirms them. After any failure it replays, so peers can only delay it.
+//! The node adopts the snapshot once a finalized checkpoint covers its block and a quorum has vouched
+//! for its state hash. That hash covers the outcomes of all earlier blocks, so the node checks its
+//! executed blocks against it before it confirms them. After any failure it replays, so peers can only delay it.
 
 use std::{mem, sync::Arc, time::Duration};
 
-use surge_consensus::{
-    BlockError, BlockOutcome, ChainConfig, Checkpoint, Header, Height, Round, SnapshotBlock,
-    Timestamp,
-};
+use surge_consensus::{BlockBody, ChainConfig, Checkpoint, Header, Height, Timestamp};
 use tracing::warn;
 
-use self::attempt::Attempt;
-use super::outcomes::MAX_OUTCOME_COUNT;
+pub(crate) use self::attempt::Import;
+use self::attempt::{Attempt, Failure};
+use super::committees::{CommitteeSync, MAX_CHECKPOINT_AGE_ROUNDS};
+use super::links::{LinkDownload, LinkJobResult};
 use crate::{
-    ChainPoint, Effects, Metric, PeerId, Priority, SnapshotImport,
+    ChainPoint, ChainView, Effects, Metric, NodeSettings, Priority,
     chain::{Chain, ReplayMode},
     diffusion::{Demand, Diffusion, SnapshotDemand, SnapshotStatus},
     finality::Finality,
@@ -25,10 +23,12 @@ use crate::{
 
 mod attempt;
 
-/// If the justified checkpoint is more rounds old, no later one can be expected to finalize it.
-const MAX_CHECKPOINT_AGE_ROUNDS: Round = 2;
 /// Replay pauses for this long to leave the link to the bodies and to the offers of a snapshot.
 const OFFER_WAIT: Duration = Duration::from_secs(4);
+/// The executed blocks from whose sizes the node estimates a replay beyond its headers.
+const SAMPLE_BLOCK_COUNT: usize = 16;
+/// Peers serve about this multiple of one allowance of headers.
+const HEADER_RATE_FACTOR: u64 = 4;
 
 /// What snapshot sync needs from the other components after a tick.
 pub(crate) struct SnapshotStep {
@@ -36,20 +36,22 @@ pub(crate) struct SnapshotStep {
     /// The height whose finality proof it lacks.
     pub unproved_height: Option<Height>,
     /// The blocks to confirm, once an attempt has succeeded.
-    pub import: Option<Arc<SnapshotImport>>,
+    pub import: Option<Import>,
 }
 
 #[derive(Debug)]
 pub(crate) struct SnapshotSync {
     config: Arc<ChainConfig>,
     threshold: Duration,
-    /// The tip, and the last time at which it changed or no justified block awaited its replay.
+    pub(super) committees: CommitteeSync,
+    /// The tip, and the last time at which it changed or no proved block awaited its replay.
     replay_progress: (Height, Timestamp),
     /// Set while the node asks for offers.
     offer_deadline: Option<Timestamp>,
     attempt: Option<Attempt>,
     /// After a failed attempt, the node replays for at least as long as that attempt took.
     next_attempt_time: Timestamp,
+    failure_time: Timestamp,
     /// Doubles when an attempt times out, so that a peer that is slower than the link suffices.
     timeout_factor: u32,
     /// The demand that [`Self::poll_demand`] has not returned yet.
@@ -60,14 +62,16 @@ pub(crate) struct SnapshotSync {
 }
 
 impl SnapshotSync {
-    pub(super) fn new(config: Arc<ChainConfig>, threshold: Duration) -> Self {
+    pub(super) fn new(config: Arc<ChainConfig>, settings: &NodeSettings, view: &ChainView) -> Self {
         Self {
+            committees: CommitteeSync::new(config.clone(), settings, &view.confirmed),
             config,
-            threshold,
-            replay_progress: Default::default(),
+            threshold: settings.snapshot_threshold,
+            replay_progress: (Height::MAX, Timestamp::default()),
             offer_deadline: None,
             attempt: None,
             next_attempt_time: Timestamp::default(),
+            failure_time: Timestamp::default(),
             timeout_factor: 1,
             new_demand: None,
             has_demand: false,
@@ -87,24 +91,27 @@ impl SnapshotSync {
         effects: &mut Effects,
         chain: &Chain,
         finality: &Finality,
-        diffusion: &Diffusion,
+        diffusion: &mut Diffusion,
     ) -> SnapshotStep {
-        self.attempt
-            .take_if(|attempt| attempt.target.height <= chain.view().tip().height);
+        (self.attempt).take_if(|attempt| attempt.target.height <= chain.view().tip().height);
+        // An attempt's headers are verified against the origin that it started from.
+        if (self.attempt.as_ref()).is_none_or(|attempt| attempt.certificate.is_none()) {
+            self.committees.handle_tick(effects, chain.view(), finality);
+        }
         let result = self.continue_attempt(effects, chain, finality, diffusion);
-        let import = result.unwrap_or_else(|reason| {
-            self.abandon_attempt(effects, &reason);
+        let import = result.unwrap_or_else(|failure| {
+            self.abandon_attempt(effects, chain, diffusion, failure);
             None
         });
         let demand = match &self.attempt {
-            Some(attempt) => Some(create_demand(chain, vec![attempt.target])),
+            Some(attempt) => Some(create_demand(chain, attempt.target, vec![attempt.target])),
             None => self.plan_attempt(effects, chain, finality, diffusion),
         };
         if mem::replace(&mut self.has_demand, demand.is_some()) || self.has_demand {
             self.new_demand = Some(demand.unwrap_or_default());
         }
         if let Some(import) = &import {
-            self.imported_block_count += import.blocks.len() as u64;
+            self.imported_block_count += import.snapshot.heights().count() as u64;
             self.timeout_factor = 1;
         }
         SnapshotStep {
@@ -114,33 +121,25 @@ impl SnapshotSync {
         }
     }
 
-    pub(super) fn handle_verification(
+    pub(super) fn get_link_download(&mut self) -> Option<&mut LinkDownload> {
+        Some(&mut self.attempt.as_mut()?.linking.as_mut()?.download)
+    }
+
+    pub(super) fn handle_link_result(
         &mut self,
-        effects: &Effects,
-        target: ChainPoint,
-        result: Result<Vec<SnapshotBlock>, Box<BlockError>>,
+        effects: &mut Effects,
+        chain: &Chain,
+        id: u64,
+        result: &LinkJobResult,
     ) {
-        match (self.find_attempt(target), result) {
-            (Some(attempt), Ok(blocks)) => attempt.set_blocks(blocks),
-            (Some(_), Err(error)) => self.abandon_attempt(effects, &error.to_string()),
-            (None, _) => {}
+        if let Some(attempt) = &mut self.attempt {
+            attempt.handle_link_result(effects, chain, id, result);
         }
     }
 
-    pub(super) fn handle_stored_proof(&mut self, target: ChainPoint, source: Option<Checkpoint>) {
-        if let Some(attempt) = self.find_attempt(target) {
-            attempt.proved_ancestor = attempt.proved_ancestor.or(source);
-        }
-    }
-
-    pub(super) fn handle_outcomes(
-        &mut self,
-        peer: PeerId,
-        target: ChainPoint,
-        outcomes: Vec<BlockOutcome>,
-    ) {
-        if let Some(attempt) = self.find_attempt(target) {
-            attempt.handle_outcomes(peer, outcomes);
+    pub(super) fn handle_stored_proof(&mut self, chain: &Chain, source: Option<Checkpoint>) {
+        if let Some((attempt, source)) = self.attempt.as_mut().zip(source) {
+            attempt.handle_stored_proof(chain, source);
         }
     }
 
@@ -153,23 +152,32 @@ impl SnapshotSync {
         });
     }
 
-    fn find_attempt(&mut self, target: ChainPoint) -> Option<&mut Attempt> {
-        self.attempt
-            .as_mut()
-            .filter(|attempt| attempt.target == target)
-    }
-
-    fn abandon_attempt(&mut self, effects: &Effects, reason: &str) {
-        if let Some(attempt) = self.attempt.take() {
-            let height = attempt.target.height;
-            warn!(height, reason, "abandoned a snapshot; replaying the chain");
-            self.next_attempt_time = effects.now
-                + effects
-                    .now
-                    .duration_since(attempt.start_time)
-                    .max(effects.limits.sync.replay_stall_timeout);
-            self.failure_count += 1;
+    fn abandon_attempt(
+        &mut self,
+        effects: &mut Effects,
+        chain: &Chain,
+        diffusion: &mut Diffusion,
+        failure: Failure,
+    ) {
+        let Some(attempt) = self.attempt.take() else {
+            return;
+        };
+        if let Failure::Invalid(reason) = &failure {
+            diffusion.reject_snapshot(effects, reason);
         }
+        if attempt.linking.is_some() || matches!(failure, Failure::Invalid(_)) {
+            self.committees.reset(&chain.view().confirmed);
+        }
+        let (Failure::Invalid(reason) | Failure::Abandoned(reason)) = failure;
+        warn!(
+            height = attempt.target.height,
+            reason, "abandoned a snapshot; replaying the chain"
+        );
+        let duration = effects.now.duration_since(attempt.start_time);
+        self.next_attempt_time =
+            effects.now + duration.max(effects.limits.sync.replay_stall_timeout);
+        self.failure_time = effects.now;
+        self.failure_count += 1;
     }
 
     fn continue_attempt(
@@ -178,31 +186,39 @@ impl SnapshotSync {
         chain: &Chain,
         finality: &Finality,
         diffusion: &Diffusion,
-    ) -> Result<Option<Arc<SnapshotImport>>, String> {
+    ) -> Result<Option<Import>, Failure> {
         let max_height = self.get_max_target_height(effects.now, finality);
         // The confirmation may be that of the snapshot, which cannot be abandoned.
         let Some(attempt) = self.attempt.as_mut().filter(|_| !chain.is_confirming()) else {
             return Ok(None);
         };
-        match diffusion.get_snapshot() {
-            SnapshotStatus::Failed(reason) => Err(reason),
+        let reason = match diffusion.get_snapshot() {
+            SnapshotStatus::Failed(reason) => reason,
             _ if chain.has_state_mismatch() => {
-                Err("an executed block has another state hash than the quorum's".into())
+                "an executed block has another state hash than the quorum's".into()
             }
-            _ if attempt.compute_deadline(diffusion) <= effects.now => {
+            _ if attempt.compute_deadline(effects, diffusion) <= effects.now => {
                 self.timeout_factor *= 2;
-                Err("the attempt timed out".into())
+                "the attempt timed out".into()
             }
-            _ if attempt.target.height > max_height => Err("no checkpoint covers it".into()),
+            _ if attempt.certificate.is_none() && attempt.target.height > max_height => {
+                "no checkpoint covers it".into()
+            }
             SnapshotStatus::Complete(block) => {
-                attempt.verify_snapshot(effects, &self.config, chain, finality, block)
+                return attempt.verify_snapshot(
+                    effects,
+                    &self.config,
+                    (chain, finality, &self.committees),
+                    block,
+                );
             }
-            SnapshotStatus::Missing => Ok(None),
-        }
+            SnapshotStatus::Missing => return Ok(None),
+        };
+        Err(Failure::Abandoned(reason))
     }
 
-    /// Fetches the bodies up to the justified block. Asks for a snapshot if they commit much data,
-    /// or if replay has stalled, as it does when every peer has pruned that data.
+    /// Asks for a snapshot if the replay would take long, or if it has stalled, as it does when every
+    /// peer has pruned its data.
     fn plan_attempt(
         &mut self,
         effects: &mut Effects,
@@ -210,46 +226,128 @@ impl SnapshotSync {
         finality: &Finality,
         diffusion: &Diffusion,
     ) -> Option<Demand> {
-        let (now, limits, tip_height) =
-            (effects.now, effects.limits.sync, chain.view().tip().height);
-        let offer_deadline = self.offer_deadline.take();
+        let (now, view) = (effects.now, chain.view());
+        let (tip_height, offer_deadline) = (view.tip().height, self.offer_deadline.take());
+        let ancestry = chain.list_unexecuted_headers(&finality.justified().block);
+        let min_height = (chain.find_unconfirmed_required_block()).map_or(0, |block| block.height);
+        let proved_height =
+            (finality.finalized().height.max(min_height)).max(self.committees.get_proved_height());
         // A snapshot must extend the confirmed block, and a diverged block is never confirmed.
-        let ancestry = (chain.split_ancestry(&finality.justified().block))
-            .filter(|_| !chain.has_state_mismatch());
-        if ancestry.is_none() || self.replay_progress.0 != tip_height {
+        let is_behind =
+            (ancestry.is_some() || proved_height > tip_height) && !chain.has_state_mismatch();
+        if !is_behind || self.replay_progress.0 != tip_height {
             self.replay_progress = (tip_height, now);
         }
-        let has_stalled = now >= self.replay_progress.1 + limits.replay_stall_timeout;
-        let (_, headers) = ancestry
-            .filter(|_| now >= self.next_attempt_time && (has_stalled || !chain.is_restoring()))?;
-        let get_body = |header: &Header| diffusion.get_body(&header.hash());
-        let bodies: Vec<_> = headers.iter().filter_map(get_body).collect();
-        let commits = bodies.iter().flat_map(|body| body.commits());
-        let sizes = commits.map(|commit| commit.announcement.proposal.eb.referenced_bytes());
-        let replay_time = diffusion.estimate_write_set_time(sizes.sum());
-
-        let max_height = self.get_max_target_height(now, finality);
-        let heights =
-            tip_height + 1..=max_height.min(chain.view().confirmed.height + MAX_OUTCOME_COUNT);
-        let points = headers.iter().rev().map(ChainPoint::from);
-        let targets = points.filter(|target| heights.contains(&target.height));
-        let targets = Vec::from_iter(targets.take(limits.snapshot_candidate_count));
+        let (committees, limits) = (&self.committees, effects.limits.sync);
+        let is_far_behind = committees.is_enabled()
+            && (committees.has_trusted_origin()
+                || committees.is_beyond_horizon(view)
+                || proved_height > tip_height + effects.limits.chain.max_snapshot_distance);
+        // With that many blocks left, even a replay that only slows down to this rate takes too long.
+        let stall_timeout = match is_far_behind {
+            true => limits
+                .minority_claim_timeout
+                .min(limits.replay_stall_timeout),
+            false => limits.replay_stall_timeout,
+        };
+        let has_stalled = now >= self.replay_progress.1 + stall_timeout;
+        // A stalled replay would not use the time after a failed attempt.
+        let is_due = now >= self.next_attempt_time
+            || has_stalled && now >= self.failure_time + stall_timeout;
+        if !is_behind || !is_due || chain.is_restoring() && !has_stalled {
+            return None;
+        }
+        let is_distant =
+            is_far_behind || committees.is_enabled() && has_stalled && ancestry.is_none();
+        let plan = match ancestry.filter(|_| !is_distant) {
+            Some(headers) => self.plan_from_headers(effects, chain, finality, diffusion, headers),
+            None if is_distant => Plan {
+                replay_time: estimate_replay_time(
+                    effects,
+                    view,
+                    diffusion,
+                    proved_height.saturating_sub(tip_height),
+                ),
+                max_output_bytes: u64::MAX,
+                ..Plan::default()
+            },
+            None => return None,
+        };
+        let is_slow = plan.replay_time >= self.threshold || self.committees.has_trusted_origin();
+        let (mut targets, mut preferred) = (plan.targets, None);
+        if is_distant && (is_slow || has_stalled) {
+            let min_height = min_height.max(tip_height + 1);
+            targets = (self.committees).list_finalized_offers(effects, view, diffusion, min_height);
+            preferred = (self.committees).select_claimed_block(effects, finality, min_height);
+        }
         let mut demand = Demand::default();
-        if (replay_time >= self.threshold || has_stalled) && !targets.is_empty() {
-            let timeout = (replay_time + limits.checkpoint_timeout) * self.timeout_factor;
-            self.attempt = (diffusion.get_snapshot_target())
-                .filter(|target| targets.contains(target))
-                .and_then(|target| {
-                    Attempt::start(effects, &self.config, chain, diffusion, target, timeout)
-                });
-            if self.attempt.is_none() {
+        if let Some(preferred) = preferred
+            .or(targets.first().copied())
+            .filter(|_| is_slow || has_stalled)
+        {
+            let timeout =
+                (plan.replay_time + effects.limits.sync.checkpoint_timeout) * self.timeout_factor;
+            let target =
+                (diffusion.get_snapshot_target()).filter(|target| targets.contains(target));
+            self.attempt = target.map(|target| {
+                let certificate = (self.committees.find_certificate(target)).filter(|_| is_distant);
+                Attempt::start(
+                    effects,
+                    chain,
+                    target,
+                    certificate.cloned(),
+                    timeout,
+                    plan.max_output_bytes,
+                )
+            });
+            if self.attempt.is_none() && (is_slow || !is_distant) {
                 self.offer_deadline = offer_deadline.or(Some(now + OFFER_WAIT));
             }
-            demand = create_demand(chain, targets);
+            demand = create_demand(chain, preferred, targets);
         }
-        let headers = headers.into_iter();
-        demand.bodies = Vec::from_iter(headers.map(|header| (header, Priority::Certified)));
+        demand.bodies = Vec::from_iter(
+            plan.headers
+                .into_iter()
+                .map(|header| (header, Priority::Certified)),
+        );
         Some(demand)
+    }
+
+    /// Plans with the verified `headers` up to the justified block, whose bodies tell the size of its replay.
+    fn plan_from_headers(
+        &self,
+        effects: &Effects,
+        chain: &Chain,
+        finality: &Finality,
+        diffusion: &Diffusion,
+        headers: Vec<Header>,
+    ) -> Plan {
+        let bodies = headers
+            .iter()
+            .filter_map(|header| diffusion.get_body(&header.hash()));
+        let (body_count, referenced_bytes) = bodies.fold((0, 0), |(count, bytes), body| {
+            (count + 1, bytes + sum_referenced_bytes(&body))
+        });
+        let heights =
+            chain.view().tip().height + 1..=self.get_max_target_height(effects.now, finality);
+        let points = headers.iter().rev().map(ChainPoint::from);
+        let targets = points.filter(|target| heights.contains(&target.height));
+        let unknown_bytes = (headers.len() as u64 - body_count)
+            * chain
+                .view()
+                .tip()
+                .praos
+                .context()
+                .parameters
+                .max_commit_bytes;
+        Plan {
+            replay_time: diffusion.estimate_write_set_time(referenced_bytes),
+            max_output_bytes: (referenced_bytes + unknown_bytes) / 2,
+            targets: targets
+                .take(effects.limits.sync.snapshot_candidate_count)
+                .collect(),
+            headers,
+        }
     }
 
     /// After a round without a checkpoint, replay resumes beside the attempt, because the quorum that
@@ -260,7 +358,9 @@ impl SnapshotSync {
             .has_round_ended(finality.justified().round, 1, now);
         match &self.attempt {
             Some(attempt)
-                if has_missed_round && attempt.target.height > get_covered_height(finality) =>
+                if has_missed_round
+                    && attempt.certificate.is_none()
+                    && attempt.target.height > get_covered_height(finality) =>
             {
                 ReplayMode::Running
             }
@@ -297,11 +397,47 @@ fn get_covered_height(finality: &Finality) -> Height {
     }
 }
 
-fn create_demand(chain: &Chain, targets: Vec<ChainPoint>) -> Demand {
+/// What the node knows about the blocks that it would skip.
+#[derive(Default)]
+struct Plan {
+    replay_time: Duration,
+    max_output_bytes: u64,
+    /// The blocks that checkpoints can be expected to vouch for, newest first.
+    targets: Vec<ChainPoint>,
+    headers: Vec<Header>,
+}
+
+/// Assumes that each of the next `block_count` blocks is like the newest executed ones.
+fn estimate_replay_time(
+    effects: &Effects,
+    view: &ChainView,
+    diffusion: &Diffusion,
+    block_count: Height,
+) -> Duration {
+    let blocks = view.unconfirmed.iter().rev().chain([&view.confirmed]);
+    let bodies = Vec::from_iter(blocks.take(SAMPLE_BLOCK_COUNT).map(|block| &block.body));
+    let extrapolate_bytes = |count_bytes: fn(&BlockBody) -> u64| {
+        bodies.iter().copied().map(count_bytes).sum::<u64>() * block_count / bodies.len() as u64
+    };
+    let header_rate = HEADER_RATE_FACTOR * effects.limits.chain.headers_per_s;
+    Duration::from_millis(1_000 * block_count / header_rate)
+        + (effects.limits.base).compute_transfer_time(extrapolate_bytes(|body| body.size().into()))
+        + diffusion.estimate_write_set_time(extrapolate_bytes(sum_referenced_bytes))
+}
+
+fn sum_referenced_bytes(body: &BlockBody) -> u64 {
+    (body
+        .commits()
+        .iter()
+        .map(|commit| commit.announcement.proposal.eb.referenced_bytes()))
+    .sum()
+}
+
+fn create_demand(chain: &Chain, preferred: ChainPoint, targets: Vec<ChainPoint>) -> Demand {
     let base = chain.view().tip().clone();
     Demand {
         snapshot: Some(SnapshotDemand {
-            preferred: targets[0],
+            preferred,
             targets,
             base,
         }),

@@ -19,6 +19,14 @@ use crate::{Effects, IsolationCause, PeerId, Problem, chain::Chain, finality::Fi
 const PREFERRED_PEER_COUNT: usize = 5;
 const PEER_WAIT: Duration = Duration::from_secs(3);
 
+/// What other components know that the node lacks.
+pub(super) struct Backlog {
+    /// Whether an old certified EB awaits validation.
+    pub has_overdue_eb: bool,
+    /// The greatest height that an epoch proof finalizes.
+    pub proved_height: Height,
+}
+
 #[derive(Debug)]
 pub(super) struct SyncStatus {
     config: Arc<ChainConfig>,
@@ -62,7 +70,7 @@ impl SyncStatus {
         chain: &Chain,
         finality: &Finality,
         has_evidence: bool,
-        has_overdue_eb: bool,
+        backlog: Backlog,
     ) {
         let (now, tip) = (effects.now, chain.view().tip());
         if !peers.is_empty() {
@@ -85,6 +93,7 @@ impl SyncStatus {
 
         let claims = Claims::collect(effects, peers, chain, finality);
         self.update_catch_up(effects, &claims, chain, finality);
+        self.has_caught_up &= tip.height >= backlog.proved_height;
         // The backlog of a node that has just caught up is its own, so clients use another node
         // until it is gone. Any later lag may be the whole network's, which failover would worsen.
         let is_recovering = !matches!(
@@ -93,7 +102,7 @@ impl SyncStatus {
         );
         let is_lagging = chain.is_execution_lagging(effects);
         let is_behind = claims.is_majority_ahead
-            || is_recovering && (is_lagging || has_overdue_eb)
+            || is_recovering && (is_lagging || backlog.has_overdue_eb)
             || !has_evidence && tip.height < finality.justified().height;
 
         self.problem = if !self.has_caught_up {

@@ -1,5 +1,6 @@
 //! What the test harnesses of this crate, and of those above it, have in common.
 
+mod snapshot_records;
 mod store;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -7,6 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use surge_consensus::{ChainConfig, Timestamp};
 use surge_crypto::ed25519;
 
+pub use self::snapshot_records::SnapshotRecords;
 pub use self::store::{
     MemoryStore, create_admission, create_finality_proof, create_snapshot_import,
 };

@@ -11,12 +11,13 @@ use std::{
 
 use bytes::Bytes;
 use surge_consensus::{
-    AnnouncementId, AppliedBlock, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink,
-    Header, Height, ValidatedEb, VoteSubject, testing::TestNetwork, verify_snapshot_blocks,
+    AnnouncementId, AppliedBlock, BlockLink, ChainConfig, Checkpoint, CheckpointCertificate,
+    CheckpointLink, EpochSummary, Header, Height, ValidatedEb, VoteSubject, testing::TestNetwork,
 };
 use surge_crypto::Hash32;
-use surge_ledger::{OutputHashes, OutputSet, Slot, TransactionId, VerifiedTransaction};
+use surge_ledger::{Epoch, OutputHashes, OutputSet, Slot, TransactionId, VerifiedTransaction};
 
+use super::SnapshotRecords;
 use crate::{
     Admission, AdmissionStatus, ChunkKey, ConfirmedBlock, HistoryGap, Job, JobContext, JobResult,
     NO_EXPIRY_SLOT, Object, ObjectKey, ReadError, ReadResult, Record, SnapshotImport, Store,
@@ -33,7 +34,7 @@ pub struct MemoryStore {
     pub committed_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
     pub backfill_heights: Range<Height>,
     pub history_gap: HistoryGap,
-    pub staged_chunks: BTreeMap<ChunkKey, Bytes>,
+    pub snapshots: SnapshotRecords,
     pub confirmed_blocks: BTreeMap<Height, ConfirmedBlock>,
     pub locations: BTreeMap<TransactionId, TransactionLocation>,
     pub admissions: BTreeMap<TransactionId, Admission>,
@@ -71,6 +72,7 @@ impl MemoryStore {
 
     pub fn write_records(&mut self, records: Vec<Record>) {
         for record in records {
+            self.snapshots.apply_record(&record);
             match record {
                 Record::Object {
                     object,
@@ -85,17 +87,12 @@ impl MemoryStore {
                 Record::CommittedEb { id, eb, .. } => _ = self.committed_ebs.insert(id, eb),
                 Record::Admission(admission) => _ = self.admissions.insert(admission.id, admission),
                 Record::BackfillHeights(heights) => self.backfill_heights = heights,
-                Record::SnapshotImport(import) => {
-                    self.history_gap.add_snapshot_import(&import);
-                    self.staged_chunks.clear();
-                    let entries = import.iter_entries();
-                    self.confirmed_blocks
-                        .extend(entries.map(|(block, entry)| (block.header.height, entry)));
-                }
-                Record::StageChunk(key, bytes) => _ = self.staged_chunks.insert(key, bytes),
-                Record::DeleteStagedChunks => self.staged_chunks.clear(),
+                Record::SnapshotImport(import) => self.history_gap.add_snapshot_import(&import),
+
                 Record::IndexSnapshotBlock(data) => {
-                    assert!(self.history_gap.remove_first(data.height));
+                    assert!(self.history_gap.remove_first(&data));
+                    let block = self.snapshots.links[&data.height].clone().into();
+                    self.confirmed_blocks.insert(data.height, block);
                     let transactions = data.list_transactions();
                     self.index_transactions(
                         data.height,
@@ -118,6 +115,7 @@ impl MemoryStore {
 
     fn confirm_block(&mut self, block: &AppliedBlock) {
         self.confirmed_blocks.insert(block.height, block.into());
+        (self.snapshots).add_epoch_proof(block, self.finalized.get(&block.height));
         self.index_transactions(
             block.height,
             block
@@ -159,7 +157,9 @@ impl Store for MemoryStore {
 
     fn get_confirmed_block(&self, height: Height) -> ReadResult<Option<ConfirmedBlock>> {
         self.begin_read()?;
-        Ok(self.confirmed_blocks.get(&height).cloned())
+        let is_linked = self.history_gap.contains(height) && !self.snapshots.is_unlinked(height);
+        let link = self.snapshots.links.get(&height).filter(|_| is_linked);
+        Ok((self.confirmed_blocks.get(&height).cloned()).or(link.cloned().map(Into::into)))
     }
 
     fn get_transaction_location(
@@ -187,12 +187,24 @@ impl Store for MemoryStore {
             .filter(|_| !self.locations.contains_key(id)))
     }
 
+    fn get_staged_link(&self, height: Height) -> ReadResult<Option<BlockLink>> {
+        Ok(self.snapshots.links.get(&height).cloned())
+    }
+
+    fn get_epoch(&self, epoch: Epoch) -> ReadResult<Option<EpochSummary>> {
+        Ok(self.snapshots.epochs.get(&epoch).cloned())
+    }
+
+    fn get_epoch_proof(&self, snapshot_index: u64) -> ReadResult<Option<Bytes>> {
+        Ok(self.snapshots.epoch_proofs.get(&snapshot_index).cloned())
+    }
+
     fn list_staged_chunks(&self) -> ReadResult<Vec<ChunkKey>> {
-        Ok(self.staged_chunks.keys().copied().collect())
+        Ok(self.snapshots.staged_chunks.keys().copied().collect())
     }
 
     fn get_staged_chunk(&self, key: &ChunkKey) -> ReadResult<Option<Bytes>> {
-        Ok(self.staged_chunks.get(key).cloned())
+        Ok(self.snapshots.staged_chunks.get(key).cloned())
     }
 
     fn open_staged_outputs(&self, keys: &[ChunkKey], _: OutputHashes) -> ReadResult<OutputSet> {
@@ -212,20 +224,17 @@ impl Store for MemoryStore {
 /// Creates the import in slot 5 over `blocks`, which extend `base`.
 pub fn create_snapshot_import(
     config: &ChainConfig,
-    base: &AppliedBlock,
+    base: &Arc<AppliedBlock>,
     blocks: &[Arc<AppliedBlock>],
 ) -> Arc<SnapshotImport> {
     let last = blocks.last().expect("an import has a block");
     let target = AppliedBlock::restore(config, last.get_summary(), &last.ledger);
-    let pairs = blocks
-        .iter()
-        .filter_map(|block| Some((block.anchors().last()?.clone(), block.body.clone())));
-    let skipped =
-        verify_snapshot_blocks(config, base, pairs.collect()).expect("the blocks are valid");
-    let outcomes = blocks.iter().map(|block| block.get_outcome());
     Arc::new(SnapshotImport {
-        base_committed_eb: base.last_committed_eb,
-        blocks: skipped.into_iter().zip(outcomes).collect(),
+        base: base.clone(),
+        links: blocks
+            .iter()
+            .filter_map(|block| BlockLink::from_block(block))
+            .collect(),
         target: target.expect("the summary is that of the outputs"),
         slot: 5,
     })

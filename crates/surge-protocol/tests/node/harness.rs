@@ -8,11 +8,10 @@ use surge_protocol::{
     ChainPoint,
     chain::ChainMessage,
     clock::ClockMessage,
-    diffusion::Diffusion,
+    diffusion::{Diffusion, DiffusionMessage, SnapshotMessage},
     endorsement::EndorsementMessage,
     finality::{FinalityMessage, SigningRecord},
     peers::PeerMessage,
-    sync::SyncMessage,
     testing::{MemoryStore, TICK, create_effects, poll_diffusion_message},
     *,
 };
@@ -71,8 +70,10 @@ pub struct Harness {
     server_effects: Effects,
     pub server_disk: MemoryStore,
     served_headers: BTreeMap<BlockHash, Header>,
-    /// From height 1.
-    pub served_outcomes: Vec<BlockOutcome>,
+    /// The chain from which the scripted peer serves links and epoch proofs.
+    served_view: Arc<ChainView>,
+    /// The size of the parts of snapshots that the scripted peer has sent.
+    pub served_part_bytes: usize,
 }
 
 fn create_settings() -> NodeSettings {
@@ -170,7 +171,8 @@ impl Harness {
             voted_links: Vec::new(),
             last_vote: None,
             served_proof_heights: Vec::new(),
-            served_outcomes: Vec::new(),
+            served_view: view.clone(),
+            served_part_bytes: 0,
             network,
             view,
             now,
@@ -271,18 +273,20 @@ impl Harness {
     /// Lets the peer serve the headers, bodies and snapshots of `blocks`, which start at height 1.
     pub fn serve_chain(&mut self, blocks: &[Arc<AppliedBlock>]) {
         self.serve_blocks(blocks);
-        self.served_outcomes = blocks.iter().map(|block| block.get_outcome()).collect();
-        let view = ChainView {
+        self.serve_view(ChainView {
             confirmed: self.network.genesis_block.clone(),
             unconfirmed: blocks.to_vec(),
-        };
-        self.server.set_chain(&mut self.server_effects, view.into());
+        });
+    }
+
+    pub fn serve_view(&mut self, view: ChainView) {
+        self.served_view = view.into();
+        (self.server).set_chain(&mut self.server_effects, self.served_view.clone());
     }
 
     /// Lets the peer create the snapshot of `block`, as if another node had asked for it.
     pub fn create_snapshot(&mut self, block: &AppliedBlock) {
-        let query =
-            diffusion::DiffusionMessage::Snapshot(diffusion::SnapshotMessage::Query(block.into()));
+        let query = DiffusionMessage::Snapshot(SnapshotMessage::Query(block.into()));
         self.server
             .handle_message(&mut self.server_effects, self.peer, query);
         self.run_for_ms(100);
@@ -427,9 +431,18 @@ impl Harness {
     }
 
     pub fn connect_peer(&mut self, tip: ChainPoint) {
+        self.connect_pool(PRODUCER_INDEX, tip);
+    }
+
+    /// Replaces the scripted peer by one with another identity, which a ban does not cover.
+    pub fn connect_other_pool(&mut self, tip: ChainPoint) {
+        self.connect_pool(PRODUCER_INDEX + 2, tip);
+    }
+
+    fn connect_pool(&mut self, pool_index: usize, tip: ChainPoint) {
         self.server.remove_peer(&mut self.server_effects, self.peer);
         self.peer.0 += 1;
-        let info = self.join_mesh(self.peer, PRODUCER_INDEX);
+        let info = self.join_mesh(self.peer, pool_index);
         self.server
             .add_peer(&mut self.server_effects, self.peer, &info);
         self.send_message(create_status(None));
@@ -446,7 +459,14 @@ impl Harness {
                 &mut self.server_effects,
                 &mut self.server_disk,
             ) {
-                (self.edit_reply)(message.into()).map(|message| Event::Message { peer, message })
+                let reply = (self.edit_reply)(message.into());
+                if let Some(Message::Diffusion(DiffusionMessage::Snapshot(
+                    SnapshotMessage::Part(_, bytes),
+                ))) = &reply
+                {
+                    self.served_part_bytes += bytes.len();
+                }
+                reply.map(|message| Event::Message { peer, message })
             } else {
                 return;
             };
@@ -524,10 +544,8 @@ impl Harness {
                 peer,
                 ..
             } => {
-                self.sent_segment_count += usize::from(matches!(
-                    message,
-                    diffusion::DiffusionMessage::Segment { .. }
-                ));
+                self.sent_segment_count +=
+                    usize::from(matches!(message, DiffusionMessage::Segment { .. }));
                 self.server
                     .handle_message(&mut self.server_effects, peer, message);
             }
@@ -554,17 +572,12 @@ impl Harness {
                 ..
             } => self.clock_messages.push(message),
             Output::Send {
-                message:
-                    Message::Sync(SyncMessage::GetOutcomes {
-                        from_height,
-                        target,
-                    }),
+                message: Message::Sync(request),
                 peer,
                 ..
             } => {
-                let outcomes =
-                    self.served_outcomes[from_height as usize - 1..target.height as usize].to_vec();
-                let message = SyncMessage::Outcomes { target, outcomes }.into();
+                let reply = sync::read_reply(&self.server_disk, &self.served_view, request)?;
+                let message = (self.edit_reply)(reply.into())?;
                 return Some(Event::Message { peer, message });
             }
             Output::Send {

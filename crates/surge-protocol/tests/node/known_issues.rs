@@ -1,11 +1,10 @@
 //! Expected failures: each test asserts the correct behaviour for a known issue of the README.
 
-use surge_consensus::{ChainRule, testing::BlockContent};
 use surge_protocol::{ChainPoint, finality::SigningRecord};
 
 use crate::{
     confirmation::{certify_link, create_proof},
-    harness::{Harness, create_status},
+    harness::create_status,
     nomination::{certify_last_vote, vote_for_first_nominee},
     sync_status::create_confirmed_chain,
 };
@@ -47,58 +46,6 @@ fn node_without_disk_and_with_a_late_clock_takes_no_old_certificate_as_evidence(
     assert!(
         !harness.readiness.may_report_absence(),
         "the node reports absence from an outdated chain"
-    );
-}
-
-/// Returns whether a node reaches the tip after an outage across `boundary_count` epoch boundaries. Its
-/// peer serves bodies and snapshots, but has pruned an EB of the first epoch.
-fn catch_up_from_pruned_peer(boundary_count: u64) -> bool {
-    const EPOCH_SLOTS: u64 = 1_000;
-    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
-        genesis.consensus.confirmation_depth = 1;
-        genesis.consensus.epoch_length_slots = EPOCH_SLOTS;
-    });
-    let (network, pruned) = (
-        harness.network.clone(),
-        harness.create_endorser_block(0..10),
-    );
-    let mut blocks = network
-        .commit_endorser_block(&harness.get_tip(), &pruned, &[])
-        .to_vec();
-    for epoch in (1..=boundary_count).flat_map(|epoch| [epoch; 3]) {
-        let content = BlockContent {
-            min_slot: epoch * EPOCH_SLOTS,
-            ..BlockContent::default()
-        };
-        blocks.push(network.extend_chain(blocks.last().unwrap(), content));
-    }
-    let [finalized, tip] = blocks.last_chunk().unwrap();
-    harness.run_until(network.config.get_slot_start(tip.slot));
-    harness.run_rounds(2);
-    harness.serve_chain(&blocks);
-    for block in &blocks[..blocks.len() - 1] {
-        let round = network
-            .config
-            .get_round(network.config.get_slot_start(block.slot))
-            + 1;
-        let proof = create_proof(&network, block, round, 2);
-        harness.server_disk.finalized.insert(block.height, proof);
-    }
-    harness.restart_node(true, ChainPoint::from(&**tip));
-    for _ in 0..30 {
-        harness.finalize_block(finalized);
-        harness.run_rounds(1);
-    }
-    harness.get_tip().hash == tip.hash
-}
-
-#[test]
-#[should_panic(expected = "the node has not caught up after 30 rounds")]
-fn node_catches_up_from_pruned_peers_across_two_epoch_boundaries() {
-    assert!(catch_up_from_pruned_peer(1));
-    assert!(
-        catch_up_from_pruned_peer(2),
-        "the node has not caught up after 30 rounds"
     );
 }
 

@@ -3,6 +3,7 @@
 mod adoption;
 mod announcements;
 mod catch_up;
+mod checkpoint_sync;
 mod clock_steps;
 mod committee_change;
 mod confirmation;

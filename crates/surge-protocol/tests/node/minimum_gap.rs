@@ -45,6 +45,7 @@ fn forge_siblings(
         let payment = network.create_payment(fund_indexes.next().unwrap());
         let body = BlockBody::new(Vec::new(), vec![payment.bytes().clone()]);
         let draft = HeaderDraft {
+            next_validators_hash: None,
             slot,
             height: parent.height + 1,
             parent_hash: parent.hash,

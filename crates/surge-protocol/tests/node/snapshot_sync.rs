@@ -9,6 +9,7 @@ use surge_protocol::{
     Admission, AdmissionStatus, ChainPoint, Message, Problem, Store,
     chain::ChainMessage,
     diffusion::{DiffusionMessage, SnapshotMessage},
+    sync::SyncMessage,
 };
 
 use crate::{
@@ -138,7 +139,12 @@ fn check_snapshot_adoption(version: ProtocolVersion) {
     assert!(harness.readiness.may_sign());
     assert_eq!(harness.disk.history_gap.first_height(), Some(2));
     assert_eq!(
-        harness.disk.confirmed_blocks[&2].state_hash,
+        harness
+            .disk
+            .get_confirmed_block(2)
+            .unwrap()
+            .unwrap()
+            .state_hash,
         blocks[1].state_hash
     );
 
@@ -266,7 +272,10 @@ fn consistent_snapshot_of_an_invalid_state_is_rejected() {
     block.state_hash = actual;
     fixture.offer_chain(&blocks);
     fixture.finalize_height(SNAPSHOT_HEIGHT + 1);
-    fixture.harness.edit_reply = Some;
+    let harness = &mut fixture.harness;
+    assert_eq!(harness.get_metric("peer_bans_total", None), 1);
+    harness.edit_reply = Some;
+    harness.connect_other_pool((&*blocks[SNAPSHOT_HEIGHT]).into());
     fixture.assert_replay_succeeds();
 }
 
@@ -330,7 +339,16 @@ fn void_body_is_backfilled_without_its_transactions_and_cannot_be_denied() {
                 network.extend_chain(&fixture.blocks[index - 1], BlockContent::default());
         }
         fixture.offer_snapshot();
-        fixture.harness.served_outcomes[1].is_void = !is_denied;
+        if is_denied {
+            fixture.harness.edit_reply = |mut message| {
+                if let Message::Sync(SyncMessage::Links { links, .. }) = &mut message {
+                    links
+                        .iter_mut()
+                        .for_each(|link| link.outcome.is_void = false);
+                }
+                refuse_bundles(message)
+            };
+        }
         fixture.finalize_height(SNAPSHOT_HEIGHT);
         let harness = &mut fixture.harness;
         assert_eq!(
@@ -397,38 +415,6 @@ fn invalid_page_or_chunk_bans_its_sender() {
             has_index
         );
         assert_eq!(fixture.harness.get_metric("peer_bans_total", None), 1);
-    }
-}
-
-#[test]
-fn skipped_block_needs_a_valid_certificate() {
-    let Fixture {
-        harness, blocks, ..
-    } = Fixture::new();
-    let (network, context) = (&harness.network, blocks[0].praos.context());
-    for (signer_count, is_valid) in [(1, false), (2, true)] {
-        let mut commit = blocks[1].body.commits()[0].clone();
-        let subject = VoteSubject::EndorserBlock(commit.announcement.id());
-        commit.certificate =
-            network.create_certificate(&context.committee, subject, 0..signer_count);
-        let commits = vec![(
-            commit,
-            EbInput::Validated(blocks[1].endorser_blocks[0].eb.clone()),
-        )];
-        let ForgedBlock { header, body, .. } = network.forge_block(
-            &blocks[0],
-            BlockContent {
-                commits,
-                min_slot: blocks[1].slot,
-                ..BlockContent::default()
-            },
-        );
-        let anchor = Anchor {
-            header,
-            context: context.clone(),
-        };
-        let result = verify_snapshot_blocks(&network.config, &blocks[0], vec![(anchor, body)]);
-        assert_eq!(result.is_ok(), is_valid);
     }
 }
 

@@ -6,7 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use surge_consensus::{AppliedBlock, Height};
+use surge_consensus::Height;
+use surge_ledger::{Output, OutputReference, Position};
 
 use super::change::TableChange;
 
@@ -149,11 +150,15 @@ impl OutputFiles {
         }
     }
 
-    /// Writes the outputs of `block`. The result has no effect until it is committed or staged.
-    pub fn import_outputs(&self, block: &AppliedBlock, has_index: bool) -> Result<Table> {
+    /// Writes `outputs`. The result has no effect until it is committed or staged.
+    pub fn import_outputs(
+        &self,
+        outputs: impl Iterator<Item = (OutputReference, Position, Output)>,
+        has_index: bool,
+    ) -> Result<Table> {
         let table = self.create_empty_table(has_index);
         let mut change = TableChange::new(&table, &self.directory);
-        for (reference, position, output) in block.ledger.iter_positioned_outputs() {
+        for (reference, position, output) in outputs {
             change.insert_output(&reference, &position, &output)?;
         }
         let runs = change.write_runs()?;

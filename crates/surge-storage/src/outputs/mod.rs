@@ -18,7 +18,9 @@ mod tests;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use itertools::Itertools;
 use surge_consensus::{AppliedBlock, Height};
+use surge_ledger::{Output, OutputReference, Position, get_position};
 
 pub use self::change::apply_updates;
 pub use self::delta::store_delta;
@@ -98,8 +100,8 @@ impl OutputStore {
         self.shared.error.lock().take().map_or(Ok(()), Err)
     }
 
-    /// Writes the set after `block`, to which no deltas lead.
-    pub fn stage_replacement(&mut self, block: &AppliedBlock) -> Result<()> {
+    /// Writes the set after `block`, to which no deltas lead from the confirmed block, `base`.
+    pub fn stage_replacement(&mut self, base: &AppliedBlock, block: &AppliedBlock) -> Result<()> {
         self.stop_tasks();
         let Version {
             mut progress,
@@ -118,7 +120,7 @@ impl OutputStore {
                 unindexed_heights: start..block.height + 1,
                 has_positions: Some(true),
             },
-            table: files.import_outputs(block, table.has_index)?,
+            table: files.import_outputs(merge_positions(base, block), table.has_index)?,
             locations,
         };
         files.stage_manifest(&(&version).into())
@@ -144,6 +146,30 @@ impl Drop for OutputStore {
     fn drop(&mut self) {
         self.stop_tasks();
     }
+}
+
+/// Iterates over the outputs after `block`. No hash covers a position before protocol version 5, so
+/// an output of `base` keeps its own, and any other follows those.
+fn merge_positions(
+    base: &AppliedBlock,
+    block: &AppliedBlock,
+) -> impl Iterator<Item = (OutputReference, Position, Output)> {
+    let is_base_positioned = base.ledger.get_unpositioned_heights().is_empty();
+    let min_position = get_position(base.height + 1, 0);
+    let pairs = (block.ledger.iter_positioned_outputs())
+        .merge_join_by(base.ledger.iter_positioned_outputs(), |left, right| {
+            left.0.cmp(&right.0)
+        });
+    pairs.filter_map(move |pair| {
+        let (new, old) = pair.left_and_right();
+        let (reference, position, output) = new?;
+        let position = match old {
+            Some((_, own_position, _)) if is_base_positioned => own_position,
+            Some(_) => position,
+            None => position.max(min_position),
+        };
+        Some((reference, position, output))
+    })
 }
 
 /// Returns a worker that runs `task` at least once after each request.

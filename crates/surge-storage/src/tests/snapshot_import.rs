@@ -1,7 +1,12 @@
 //! An import of a snapshot, a crash during it, and the indexing of the skipped blocks.
 
+use itertools::Itertools;
+use surge_consensus::{Checkpoint, CheckpointCertificate, CheckpointLink, EpochProof, VoteSubject};
 use surge_crypto::codec;
-use surge_protocol::{BlockData, Store, testing::create_snapshot_import};
+use surge_ledger::{OutputChunk, get_position};
+use surge_protocol::{
+    BlockData, ChunkKey, SnapshotImport, Store, UnlinkedHistory, testing::create_snapshot_import,
+};
 
 use super::*;
 
@@ -26,6 +31,7 @@ fn create_stores() -> (Fixture, Fixture, Vec<Arc<VerifiedTransaction>>, Vec<Reco
     ))];
     for block in blocks {
         records.push(Record::IndexSnapshotBlock(BlockData {
+            is_void: false,
             height: block.height,
             body: block.body.clone(),
             endorser_blocks: vec![data.clone(); block.endorser_blocks.len()],
@@ -60,7 +66,7 @@ fn skip_and_backfill_yield_the_indexes_of_a_replay_across_restarts_and_repeated_
     fixture.write_durably(&records[..1]);
     replayed.confirm_transactions(0, &[fixture.network.create_child(&transactions[6])]);
     fixture.confirm_block(replayed.tip.clone());
-    fixture.database.prune_history(0).unwrap();
+    fixture.database.prune_history(2).unwrap();
     assert_eq!(fixture.get_pruned_height(), 1);
 
     for (index, first_height) in [Some(2), Some(3), None].into_iter().enumerate() {
@@ -115,4 +121,219 @@ fn crash_during_a_skip_leaves_the_old_or_the_new_state() {
         assert!(state.confirmed.ledger.verify_outputs());
         assert!(!path.join("store/outputs/next-manifest").exists());
     }
+}
+
+#[test]
+fn store_without_the_skipped_headers_prunes_is_restored_and_completes_its_history() {
+    let (mut replayed, mut fixture, transactions, records) = create_stores();
+    let Record::SnapshotImport(import) = &records[0] else {
+        unreachable!()
+    };
+    let (skipped_link, target_link) = (import.links[0].clone(), import.links[1].clone());
+    let unlinked = UnlinkedHistory {
+        heights: 2..3,
+        snapshot_indexes: 0..0,
+    };
+    let import = SnapshotImport {
+        base: import.base.clone(),
+        links: vec![target_link],
+        target: import.target.clone(),
+        slot: 5,
+    };
+    // A link from an attempt that failed must stay invisible.
+    fixture.write_durably(&[Record::BlockLinks(vec![skipped_link.clone()])]);
+    fixture.write_durably(&[
+        Record::UnlinkedHistory(vec![unlinked.clone()]),
+        Record::SnapshotImport(import.into()),
+    ]);
+    replayed.confirm_transactions(0, &[fixture.network.create_child(&transactions[6])]);
+    fixture.confirm_block(replayed.tip.clone());
+    fixture.database.prune_history(0).unwrap();
+    assert_eq!(fixture.get_pruned_height(), 4);
+
+    let (mut backup, restored) = (Vec::new(), TempDir::new().unwrap());
+    (fixture
+        .database
+        .write_backup_with(&mut backup, || Ok(None), true, |_| {}))
+    .unwrap();
+    crate::restore_backup(&backup[..], restored.path(), &fixture.network.config).unwrap();
+    let (database, state) = open_database(&fixture.network, restored.path());
+    assert_eq!(state.unlinked_history, [unlinked]);
+    assert!(database.get_confirmed_block(2).unwrap().is_none());
+    assert_eq!(
+        database
+            .read()
+            .unwrap()
+            .get_block_height(&skipped_link.header.hash())
+            .unwrap(),
+        None
+    );
+
+    fixture.write_durably(&[
+        Record::BlockLinks(vec![skipped_link]),
+        Record::UnlinkedHistory(Vec::new()),
+    ]);
+    records[1..]
+        .chunks(1)
+        .for_each(|record| fixture.write_durably(record));
+    assert_eq!(
+        describe_indexes(&fixture, &transactions),
+        describe_indexes(&replayed, &transactions)
+    );
+}
+
+#[test]
+fn confirmation_of_a_finalized_block_stores_the_proof_of_its_epoch() {
+    let (replayed, mut fixture) = (&mut Fixture::new(), Fixture::new());
+    replayed.confirm_transactions(0, &[]);
+    let [source, target] = [1, 2].map(|round| Checkpoint::from_block(&replayed.tip, round));
+    let link = CheckpointLink {
+        source,
+        target,
+        nominee: None,
+    };
+    let committee = &replayed.tip.praos.context().committee;
+    let certificate = (fixture.network).create_certificate(
+        committee,
+        VoteSubject::Checkpoint(link),
+        0..committee.seats().len(),
+    );
+    fixture.write_durably(&[Record::Finalized(CheckpointCertificate {
+        link,
+        certificate,
+    })]);
+    assert_eq!(fixture.database.get_epoch_proof(0), Ok(None));
+    fixture.confirm_block(replayed.tip.clone());
+    fixture.restart();
+    let proof: EpochProof =
+        codec::decode(&fixture.database.get_epoch_proof(0).unwrap().unwrap()).unwrap();
+    assert_eq!(
+        proof.verify(&fixture.network.config).unwrap().checkpoint,
+        source
+    );
+}
+
+#[test]
+fn staged_chunks_survive_a_restart_and_yield_the_imported_set_unless_damaged() {
+    let (replayed, mut fixture, ..) = create_stores();
+    let (ledger, summary) = (&replayed.tip.ledger, replayed.tip.get_summary());
+    let (mut keys, mut hashes) = (Vec::new(), summary.block.ledger().create_empty_hashes());
+    for chunk in ledger.to_output_chunk().iter_chunks() {
+        let key = ChunkKey {
+            start: chunk.start(),
+            end: chunk.end(),
+            hash: chunk.compute_hash(),
+        };
+        fixture.write_durably(&[Record::StageChunk(key, chunk.to_bytes().into())]);
+        hashes = chunk.hash_outputs(hashes, replayed.tip.height).unwrap();
+        keys.push(key);
+    }
+    let base = fixture.restart().confirmed;
+    assert_eq!(
+        Vec::from_iter(
+            fixture
+                .database
+                .list_staged_chunks()
+                .unwrap()
+                .into_iter()
+                .sorted()
+        ),
+        keys
+    );
+    let restore_block = |hashes| {
+        let outputs = fixture.database.open_staged_outputs(&keys, hashes).unwrap();
+        AppliedBlock::restore(&fixture.network.config, summary.clone(), outputs)
+    };
+    let shifted = ledger
+        .to_output_chunk()
+        .iter_outputs()
+        .map(|(reference, position, output)| {
+            let position = if position == get_position(3, 1) {
+                get_position(3, 0)
+            } else {
+                position
+            };
+            (reference, [&position[..], output.bytes()].concat())
+        })
+        .collect_vec();
+    let shifted = OutputChunk::default().replace_entries(
+        shifted
+            .iter()
+            .map(|(reference, value)| (*reference, &value[..])),
+    );
+    let add_chunk = |hashes, chunk: OutputChunk| chunk.hash_outputs(hashes, 3).unwrap();
+    assert!(
+        restore_block(
+            shifted
+                .iter_chunks()
+                .fold(summary.block.ledger().create_empty_hashes(), add_chunk)
+        )
+        .is_err()
+    );
+
+    let target = restore_block(hashes).unwrap();
+    let extra = ChunkKey {
+        hash: Default::default(),
+        ..keys[0]
+    };
+    fixture.write_durably(&[Record::StageChunk(extra, vec![1].into())]);
+    assert_eq!(fixture.database.get_staged_chunk(&extra), Ok(None));
+    let import = SnapshotImport {
+        base,
+        links: Vec::new(),
+        target: target.clone(),
+        slot: 5,
+    };
+    fixture.write_durably(&[Record::SnapshotImport(import.into())]);
+    assert_eq!(fixture.database.list_staged_chunks(), Ok(Vec::new()));
+    assert!(
+        target
+            .ledger
+            .iter_positioned_outputs()
+            .eq(ledger.iter_positioned_outputs())
+    );
+}
+
+#[test]
+fn snapshot_changes_no_position_that_the_node_has_confirmed() {
+    let (replayed, mut fixture, transactions, records) = create_stores();
+    let Record::SnapshotImport(import) = &records[0] else {
+        unreachable!()
+    };
+    // Only the outputs matter here. A state of protocol version 4 has the same hash with any positions.
+    let outputs = replayed.tip.ledger.to_output_chunk();
+    let entries = Vec::from_iter(outputs.iter_outputs().map(|(reference, _, output)| {
+        (
+            reference,
+            [&get_position(0, 0)[..], output.bytes()].concat(),
+        )
+    }));
+    let chunk = OutputChunk::default().replace_entries(
+        entries
+            .iter()
+            .map(|(reference, value)| (*reference, &value[..])),
+    );
+    let key = ChunkKey {
+        start: chunk.start(),
+        end: None,
+        hash: chunk.compute_hash(),
+    };
+    fixture.write_durably(&[Record::StageChunk(key, chunk.to_bytes().into())]);
+    let table = (fixture
+        .database
+        .read()
+        .unwrap()
+        .tables
+        .staged_chunks
+        .clone())
+    .open_table(&[key]);
+    import.target.ledger.attach_table(table);
+    fixture.write_durably(&records[..1]);
+    let ledger = fixture.restart().confirmed.ledger.clone();
+    let get_position_of =
+        |index: usize| ledger.get_position(&transactions[index].id().get_output_reference(0));
+    assert_eq!(
+        [1, 7].map(get_position_of),
+        [Some(get_position(1, 1)), Some(get_position(2, 0))]
+    );
 }

@@ -1,12 +1,14 @@
 //! Confirms the blocks up to a snapshot, and indexes their transactions once they have arrived.
 
 use itertools::Itertools;
+use surge_consensus::BlockLink;
 use surge_crypto::codec;
-use surge_protocol::{BlockData, ObjectKey, SnapshotImport};
+use surge_protocol::{BlockData, ConfirmedEb, SnapshotImport};
 
 use super::{BatchBuilder, store_summary};
 use crate::error::Result;
 use crate::indexing::{advance_markers, store_block_record, store_transaction_ids};
+use crate::reader::require;
 use crate::schema::{BlockRecord, CommitRecord, Prefix};
 use crate::spenders::index_spends;
 
@@ -16,23 +18,22 @@ impl BatchBuilder<'_> {
             return Ok(());
         }
         let (tables, target) = (&self.reader.tables.clone(), &import.target);
-        self.writer.outputs.stage_replacement(target)?;
+        self.writer
+            .outputs
+            .stage_replacement(&import.base, target)?;
         self.skip_target = Some(target.clone());
-        for (skipped, block) in import.iter_entries() {
-            self.keep_object(ObjectKey::Body(block.hash));
-            let commits = skipped.commits.iter().zip(skipped.body.commits());
-            let commits = commits.map(|(verified, commit)| CommitRecord {
-                slot: verified.slot,
-                snapshot_index: verified.context.snapshot_index,
-                certificate: commit.certificate.clone(),
-            });
-            let record = BlockRecord {
-                block,
-                commits: commits.collect(),
-                failed_indexes: None,
-                partial_outcomes: None,
-            };
-            store_block_record(&mut self.batch, tables, &record);
+        self.store_links(&import.links);
+        // The newest record is that of the confirmed block.
+        if let Some(link) = BlockLink::from_block(target) {
+            store_block_record(&mut self.batch, tables, &link.into());
+        }
+        for block in [&import.base, target] {
+            let contexts = block.anchors().iter().map(|anchor| &anchor.context);
+            for context in (contexts.chain([block.praos.context()]))
+                .dedup_by(|left, right| left.epoch == right.epoch)
+            {
+                self.store_epoch(&(&**context).into());
+            }
         }
         let old_height = std::mem::replace(&mut self.writer.confirmed_height, target.height);
         advance_markers(&mut self.batch, tables, Some(old_height), target.height);
@@ -49,9 +50,30 @@ impl BatchBuilder<'_> {
         Ok(())
     }
 
+    pub(super) fn store_links(&mut self, links: &[BlockLink]) {
+        let chain = &self.reader.tables.chain;
+        for link in links {
+            let (height, hash) = (link.header.height, link.header.hash());
+            (self.batch).insert(
+                chain,
+                Prefix::BlockLink.join_number(height),
+                codec::encode(link),
+            );
+            (self.batch).insert(
+                chain,
+                Prefix::BlockHeight.join(hash),
+                codec::encode(&height),
+            );
+        }
+    }
+
     pub(super) fn index_skipped_block(&mut self, data: &BlockData) -> Result<()> {
         let (tables, height) = (&self.reader.tables.clone(), data.height);
-        if !self.writer.history_gap.remove_first(height) {
+        let is_in_order = self
+            .writer
+            .history_gap
+            .is_commit_in_order(height, &data.body);
+        if !self.writer.history_gap.remove_first(data) {
             return Ok(());
         }
         let transactions = data.list_transactions();
@@ -60,6 +82,10 @@ impl BatchBuilder<'_> {
             .map(|transaction| transaction.id())
             .collect();
         let mut record = self.reader.require_block(height)?;
+        // An earlier release stored the commits with the import.
+        if record.block.linked_outcome.take().is_some() {
+            self.add_commits(&mut record, data, is_in_order == Some(true))?;
+        }
         record.block.transaction_count = ids.len() as u64;
         let failed_indexes = transactions
             .iter()
@@ -74,6 +100,7 @@ impl BatchBuilder<'_> {
             entry.transaction_count = eb.manifest.count_transactions() as u64;
         }
         store_block_record(&mut self.batch, tables, &record);
+        (self.batch).remove(&tables.chain, Prefix::BlockLink.join_number(height));
         store_transaction_ids(&mut self.batch, tables, height, ids.iter());
         tables.locations.add_ids(height, &ids);
         let spends = transactions
@@ -85,6 +112,49 @@ impl BatchBuilder<'_> {
         index_spends(&mut self.batch, tables, height, spends);
         ids.iter().for_each(|id| self.close_admission(id));
         self.store_history_gap();
+        Ok(())
+    }
+
+    /// Completes the `record` of a link with the commits of `data`.
+    fn add_commits(
+        &mut self,
+        record: &mut BlockRecord,
+        data: &BlockData,
+        is_in_order: bool,
+    ) -> Result<()> {
+        let (applied, remaining) = data.body.commits().split_at(data.endorser_blocks.len());
+        for commit in applied {
+            let announcement = &commit.announcement;
+            let height = self.reader.get_block_height(&announcement.anchor)?;
+            let anchor_slot = self
+                .reader
+                .require_block(require(height, "the anchor of a commit")?)?
+                .slot();
+            let context = self.read_context(anchor_slot)?;
+            record.block.endorser_blocks.push(ConfirmedEb {
+                announcement_id: announcement.id(),
+                hash: announcement.proposal.eb.hash,
+                transaction_count: 0,
+                signer_stake: context.committee.sum_stake(&commit.certificate.signers),
+                total_stake: context.committee.total_stake(),
+            });
+            record.commits.push(CommitRecord {
+                slot: (self.writer.config).get_announcement_slot(
+                    &context.parameters,
+                    anchor_slot,
+                    announcement.index,
+                ),
+                snapshot_index: context.snapshot_index,
+                certificate: commit.certificate.clone(),
+            });
+        }
+        if let Some(hashes) = record.block.void_ebs.as_mut().filter(|_| is_in_order) {
+            hashes.extend(
+                remaining
+                    .iter()
+                    .map(|commit| commit.announcement.proposal.eb.hash),
+            );
+        }
         Ok(())
     }
 

@@ -175,6 +175,7 @@ impl Siblings {
         let proof = self.elections.remove(&slot)?;
         // Without an `eb_tip`, a winner also ends the votes on every pending EB.
         let draft = HeaderDraft {
+            next_validators_hash: None,
             slot,
             height,
             parent_hash,

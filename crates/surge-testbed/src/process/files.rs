@@ -200,6 +200,7 @@ impl NetworkLayout<'_> {
                     .collect(),
                 link_mbit_s: self.settings.get_link_mbit_s(index),
                 target_peer_count: self.settings.target_peer_count,
+                fetch_history: true,
                 snapshot_threshold_s: self.settings.snapshot_threshold_s,
             },
             api: ApiConfig::new(get_listen_address(endpoint.address)),

@@ -9,14 +9,15 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use surge_consensus::{
-    AnnouncementId, AppliedBlock, BlockHash, CheckpointCertificate, Header, Height, ValidatedEb,
+    AnnouncementId, AppliedBlock, BlockHash, BlockLink, CheckpointCertificate, EpochSummary,
+    Header, Height, ValidatedEb,
 };
 use surge_crypto::{Hash32, codec};
-use surge_ledger::{OutputHashes, OutputSet, Slot, TransactionId};
+use surge_ledger::{Epoch, OutputHashes, OutputSet, Slot, TransactionId};
 use surge_protocol::{
     Admission, BlockData, ChunkKey, ConfirmedBlock, HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey,
     ReadResult, Record, RecoveredState, SnapshotImport, Store, TransactionLocation,
-    load_staged_outputs,
+    load_staged_outputs, testing::SnapshotRecords,
 };
 
 use super::archive::{Archive, ObjectIndex};
@@ -46,7 +47,7 @@ pub struct Disk {
     peer_addresses: Vec<SocketAddr>,
     backfill_heights: Range<Height>,
     history_gap: HistoryGap,
-    staged_chunks: BTreeMap<ChunkKey, Bytes>,
+    snapshots: SnapshotRecords,
 }
 
 impl Disk {
@@ -69,7 +70,7 @@ impl Disk {
             peer_addresses: Vec::new(),
             backfill_heights: Range::default(),
             history_gap: HistoryGap::default(),
-            staged_chunks: BTreeMap::new(),
+            snapshots: SnapshotRecords::default(),
         }
     }
 
@@ -81,6 +82,7 @@ impl Disk {
     }
 
     pub fn apply_record(&mut self, record: Record) {
+        self.snapshots.apply_record(&record);
         match record {
             Record::Object {
                 object,
@@ -95,8 +97,11 @@ impl Disk {
             }
             Record::Confirm(block) => self.confirm_block(block),
             Record::SnapshotImport(import) => self.import_snapshot(&import),
-            Record::StageChunk(key, bytes) => _ = self.staged_chunks.insert(key, bytes),
-            Record::DeleteStagedChunks => self.staged_chunks.clear(),
+            Record::StageChunk(..)
+            | Record::DeleteStagedChunks
+            | Record::BlockLinks(_)
+            | Record::UnlinkedHistory(_)
+            | Record::Epoch(..) => {}
             Record::IndexSnapshotBlock(data) => self.index_skipped_block(&data),
             Record::Admission(admission) => self.insert_admission(admission),
             Record::PeerAddresses(addresses) => self.peer_addresses = addresses,
@@ -137,6 +142,7 @@ impl Disk {
             peer_addresses: self.peer_addresses.clone(),
             backfill_heights: self.backfill_heights.clone(),
             history_gap: self.history_gap.clone(),
+            unlinked_history: self.snapshots.unlinked_history.clone(),
         }
     }
 
@@ -179,29 +185,26 @@ impl Disk {
             Some(self.confirmed.hash),
             "a confirmed block must extend the previous one"
         );
+        (self.snapshots).add_epoch_proof(&block, self.finality_proofs.get(&block.height));
         self.replace_confirmed(block);
     }
 
     fn import_snapshot(&mut self, import: &SnapshotImport) {
         assert_eq!(
-            import.blocks[0].0.header.parent_hash, self.confirmed.hash,
+            import.base.hash, self.confirmed.hash,
             "an import must extend the confirmed block"
         );
         self.history_gap.add_snapshot_import(import);
-        self.staged_chunks.clear();
-        for (block, _) in &import.blocks {
-            self.archive.confirm_skipped_block(&block.header.hash());
-            let key = ObjectKey::Body(block.header.hash());
-            self.archive
-                .find_object(&key)
-                .map(|index| self.leases.remove(&index));
+
+        for (_, link) in self.snapshots.links.range(import.heights()) {
+            self.archive.confirm_skipped_block(&link.header.hash());
         }
         self.replace_confirmed(import.target.clone());
     }
 
     fn index_skipped_block(&mut self, data: &BlockData) {
         assert!(
-            self.history_gap.remove_first(data.height),
+            self.history_gap.remove_first(data),
             "skipped blocks must be indexed in order"
         );
         for (transaction, index) in data.list_transactions().iter().zip(0..) {
@@ -292,6 +295,11 @@ impl Store for Disk {
     }
 
     fn get_confirmed_block(&self, height: Height) -> ReadResult<Option<ConfirmedBlock>> {
+        if self.history_gap.contains(height) {
+            let link =
+                (self.snapshots.links.get(&height)).filter(|_| !self.snapshots.is_unlinked(height));
+            return Ok(link.cloned().map(Into::into));
+        }
         Ok(self
             .archive
             .get_confirmed_block(height)
@@ -317,12 +325,24 @@ impl Store for Disk {
             .cloned())
     }
 
+    fn get_staged_link(&self, height: Height) -> ReadResult<Option<BlockLink>> {
+        Ok(self.snapshots.links.get(&height).cloned())
+    }
+
+    fn get_epoch(&self, epoch: Epoch) -> ReadResult<Option<EpochSummary>> {
+        Ok(self.snapshots.epochs.get(&epoch).cloned())
+    }
+
+    fn get_epoch_proof(&self, snapshot_index: u64) -> ReadResult<Option<Bytes>> {
+        Ok(self.snapshots.epoch_proofs.get(&snapshot_index).cloned())
+    }
+
     fn list_staged_chunks(&self) -> ReadResult<Vec<ChunkKey>> {
-        Ok(self.staged_chunks.keys().copied().collect())
+        Ok(self.snapshots.staged_chunks.keys().copied().collect())
     }
 
     fn get_staged_chunk(&self, key: &ChunkKey) -> ReadResult<Option<Bytes>> {
-        Ok(self.staged_chunks.get(key).cloned())
+        Ok(self.snapshots.staged_chunks.get(key).cloned())
     }
 
     fn open_staged_outputs(&self, keys: &[ChunkKey], _: OutputHashes) -> ReadResult<OutputSet> {

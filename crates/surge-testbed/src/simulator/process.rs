@@ -164,6 +164,8 @@ impl Host<'_> {
             memory_budget_bytes: None,
             core_count: core_count as usize,
             trusted_checkpoint: None,
+            trusted_committees: None,
+            fetches_history: true,
             snapshot_threshold: std::time::Duration::from_secs(
                 plan.scenario.network.snapshot_threshold_s,
             ),

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod block_relay;
+mod checkpoint_sync;
 mod checkpoints;
 mod determinism;
 mod exchange;

@@ -130,6 +130,7 @@ async fn a_follower_waits_for_a_skipped_block() {
     let early = tokio::time::timeout(Duration::from_millis(300), socket.read_response()).await;
     assert!(early.is_err(), "{early:?}");
     let data = BlockData {
+        is_void: false,
         height: 1,
         body: blocks[0].body.clone(),
         endorser_blocks: Vec::new(),

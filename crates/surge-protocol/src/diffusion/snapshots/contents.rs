@@ -96,6 +96,10 @@ impl Creation {
         }
     }
 
+    pub(super) fn is_too_large(&self) -> bool {
+        self.chunks.len() > MAX_CHUNK_COUNT
+    }
+
     /// Hashes the next chunks, and returns the snapshot after the last.
     pub(super) fn advance(&mut self) -> Option<Snapshot> {
         let (remaining, mut next_start) = (self.outputs.select_range(self.next_start, None), None);
@@ -103,8 +107,8 @@ impl Creation {
             self.chunks.push((chunk.start(), chunk.compute_hash()));
             next_start = chunk.end();
         }
-        if let Some(start) = next_start {
-            self.next_start = start;
+        self.next_start = next_start.unwrap_or_default();
+        if next_start.is_some() || self.is_too_large() {
             return None;
         }
         let index = SnapshotIndex {

@@ -36,8 +36,9 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(400);
 /// The period is also this multiple of the link time of the offers, which grow with the state.
 const QUERY_INTERVAL_FACTOR: u64 = 50;
 /// A snapshot keeps a second UTxO set, so it is dropped after this time without a query or a
-/// request, plus a quarter of its link time. A peer that restarts can then resume.
+/// request, plus the share of its link time that its creation takes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const CREATION_TIME_DIVISOR: u32 = 20;
 /// The fingerprints of a chunk and its processing take about the link time of this many bytes.
 const CHUNK_OVERHEAD_BYTES: u64 = 4_000;
 
@@ -85,7 +86,7 @@ pub(super) struct SnapshotExchange {
     start_time: Timestamp,
     /// The last time at which this node or a peer needed `snapshot`.
     use_time: Timestamp,
-    /// The last time at which a peer requested a part of it.
+    /// When it was created or adopted, or a peer last requested a part of it.
     request_time: Timestamp,
     is_creating: bool,
     demand: Option<SnapshotDemand>,
@@ -252,7 +253,7 @@ impl Diffusion {
 
     /// Asks for offers, starts the download, and drops what nobody needs.
     pub(super) fn maintain_snapshot(&mut self, effects: &mut Effects) {
-        let idle_timeout = IDLE_TIMEOUT + self.estimate_snapshot_link_time() / 4;
+        let idle_timeout = self.compute_idle_timeout();
         let (now, exchange) = (effects.now, &mut self.snapshots);
         let preferred = exchange.demand.as_ref().map(|demand| demand.preferred);
         let Some(target) = exchange.get_target().or(preferred) else {
@@ -266,7 +267,7 @@ impl Diffusion {
             }
             return;
         };
-        exchange.use_time = now;
+        (exchange.use_time, exchange.request_time) = (now, now);
         let members = self.scheduler.mesh.members();
         if exchange.next_query_time <= now {
             let offer_bytes = exchange.snapshot.as_ref().map_or(0, |snapshot| {
@@ -303,6 +304,10 @@ impl Diffusion {
             let peers = exchange.list_sources().into_iter();
             exchange.sources.extend(peers.map(|peer| mesh[peer].id));
         }
+    }
+
+    fn compute_idle_timeout(&self) -> Duration {
+        IDLE_TIMEOUT + self.estimate_snapshot_link_time() / CREATION_TIME_DIVISOR
     }
 
     /// Estimates the time in which a peer without outputs downloads the node's snapshot.

@@ -7,15 +7,16 @@ use surge_crypto::codec;
 use surge_ledger::OutputReference;
 
 use super::contents::{Creation, Part};
-use super::{IDLE_TIMEOUT, PartKey, Snapshot, SnapshotJobResult, SnapshotMessage};
+use super::{PartKey, Snapshot, SnapshotJobResult, SnapshotMessage};
 use crate::ChainPoint;
 use crate::diffusion::{Diffusion, DiffusionMessage, server::send_replies};
 use crate::requests::PeerIndex;
 use crate::{Effects, Job, JobPriority, PeerId, Priority, cost};
 
-/// A query for another block replaces a snapshot of this age, so that no peer can pin an old one.
+/// A query for another block replaces a snapshot of this age even while peers request its parts, so
+/// that no peer can pin an old one.
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(90);
-/// While peers request its parts, it may be older by this multiple of its link time.
+/// That age grows by this multiple of its link time.
 const DOWNLOAD_TIME_FACTOR: u32 = 3;
 
 impl Diffusion {
@@ -31,15 +32,19 @@ impl Diffusion {
         peer: PeerIndex,
         point: ChainPoint,
     ) {
-        let link_time = self.estimate_snapshot_link_time();
+        let (link_time, idle_timeout) = (
+            self.estimate_snapshot_link_time(),
+            self.compute_idle_timeout(),
+        );
         let (now, exchange) = (effects.now, &mut self.snapshots);
         if !self.scheduler.mesh[peer].segment_allowance.try_take(now, 1) {
             return;
         }
         exchange.use_time = now;
-        let is_requested = now < exchange.request_time + IDLE_TIMEOUT + link_time / 4;
-        let max_age = MAX_SNAPSHOT_AGE + link_time * DOWNLOAD_TIME_FACTOR * u32::from(is_requested);
-        let is_replaceable = exchange.download.is_none() && exchange.start_time + max_age <= now;
+        let is_unused = exchange.request_time + idle_timeout <= now;
+        let is_old =
+            exchange.start_time + MAX_SNAPSHOT_AGE + link_time * DOWNLOAD_TIME_FACTOR <= now;
+        let is_replaceable = exchange.download.is_none() && (is_unused || is_old);
         exchange
             .snapshot
             .take_if(|snapshot| is_replaceable && snapshot.descriptor.block != point);
@@ -73,7 +78,12 @@ impl Diffusion {
         match snapshot {
             Some(snapshot) => {
                 (exchange.is_creating, exchange.use_time) = (false, effects.now);
+                exchange.request_time = effects.now;
                 exchange.snapshot.get_or_insert(snapshot);
+            }
+            None if creation.is_too_large() => {
+                tracing::warn!("the UTxO set is too large for a snapshot");
+                exchange.is_creating = false;
             }
             None => spawn_creation_step(
                 effects,

@@ -1,22 +1,52 @@
 //! Authenticates one snapshot, and the blocks that lead to it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use rand::seq::IteratorRandom;
 use surge_consensus::{
-    AppliedBlock, BlockOutcome, ChainConfig, Checkpoint, Header, Height, SnapshotBlock, Timestamp,
-    verify_snapshot_blocks,
+    AppliedBlock, BlockHash, BlockLink, ChainConfig, Checkpoint, CheckpointCertificate, Height,
+    Timestamp,
 };
 use surge_crypto::Hash32;
 
 use crate::{
-    ChainPoint, Effects, Job, JobPriority, PeerId, Priority, SnapshotImport,
+    ChainPoint, ConfirmedBlock, Effects, Job, JobPriority, SnapshotImport, UnlinkedHistory,
     chain::Chain,
     cost,
     diffusion::Diffusion,
     finality::Finality,
-    sync::{SyncJobResult, SyncMessage},
+    sync::{
+        SyncJobResult,
+        committees::CommitteeSync,
+        links::{LinkDownload, LinkError, LinkJobResult, LinkVerifier, Pace},
+        server::LINK_BYTES,
+    },
 };
+
+/// From a recent confirmed block, a node fetches links in the background if they would take longer.
+const MAX_LINK_TIME: Duration = Duration::from_secs(4);
+/// Each link postpones the deadline by this multiple of its transfer time. One peer may serve them all.
+const LINK_TIME_FACTOR: u64 = 6;
+const LINK_PACE: Pace = Pace {
+    batch_count: 8,
+    request_interval: Duration::ZERO,
+    priority: JobPriority::Committed,
+};
+
+/// Why an attempt ends.
+pub(super) enum Failure {
+    /// The peers that vouched for the snapshot have lied.
+    Invalid(String),
+    /// No peer is proved faulty.
+    Abandoned(String),
+}
+
+/// The result of an attempt.
+pub(crate) struct Import {
+    pub snapshot: Arc<SnapshotImport>,
+    /// Finalizes the snapshot, unless the node has stored a certificate that does.
+    pub certificate: Option<CheckpointCertificate>,
+    pub unlinked: Option<UnlinkedHistory>,
+}
 
 #[derive(Debug)]
 pub(super) struct Attempt {
@@ -24,84 +54,62 @@ pub(super) struct Attempt {
     pub start_time: Timestamp,
     /// The deadline before any part has arrived.
     deadline: Timestamp,
-    /// Size of the EBs up to `target`, which bounds that of their outputs.
-    referenced_bytes: u64,
-    /// An executed ancestor of `target`, with the state hash that a quorum has vouched for.
-    pub proved_ancestor: Option<Checkpoint>,
-    /// The confirmed block at `start_time`.
-    base: Arc<AppliedBlock>,
-    /// The headers after `base`, up to `target`.
-    headers: Vec<Header>,
-    /// Those blocks of `headers` that were not executed at `start_time`. Empty until their
-    /// certificates are verified.
-    blocks: Vec<SnapshotBlock>,
+    /// Bounds the size of the new outputs, if the node has the bodies up to `target`.
+    max_output_bytes: u64,
+    /// Present if the node has not verified the headers up to `target`.
+    pub certificate: Option<CheckpointCertificate>,
     /// The state hash of `target`, once a quorum has vouched for it.
     state_hash: Option<Hash32>,
-    asked_peers: Vec<PeerId>,
-    next_request_time: Timestamp,
-    /// The unverified outcomes of `headers`, and their sender.
-    reply: Option<(PeerId, Vec<BlockOutcome>)>,
-    /// The verified outcomes of `headers`.
-    outcomes: Option<Vec<BlockOutcome>>,
+    /// Present once the snapshot is authentic and final.
+    pub linking: Option<Linking>,
+    /// The newest executed ancestor of `target`, with the state hash that a quorum has vouched for.
+    pub proved_ancestor: Option<Checkpoint>,
+}
+
+#[derive(Debug)]
+pub(super) struct Linking {
+    pub download: LinkDownload,
+    /// The confirmed block when the download began.
+    base: ConfirmedBlock,
+    /// The hash and the state hash that the links have at each height of an executed or required block.
+    linked_blocks: BTreeMap<Height, (BlockHash, Hash32)>,
 }
 
 impl Attempt {
-    /// Spawns the verification of the bodies up to `target`. Returns `None` while one is missing.
     pub fn start(
         effects: &mut Effects,
-        config: &Arc<ChainConfig>,
         chain: &Chain,
-        diffusion: &Diffusion,
         target: ChainPoint,
+        certificate: Option<CheckpointCertificate>,
         timeout: Duration,
-    ) -> Option<Self> {
-        let (base, headers) = chain.split_ancestry(&target.hash)?;
-        let get_block = |hash| Some((chain.get_anchor(&hash)?, diffusion.get_body(&hash)?));
-        let blocks = headers.iter().map(Header::hash).map(get_block);
-        let blocks: Vec<_> = blocks.collect::<Option<_>>()?;
-        let commits = blocks.iter().flat_map(|(_, body)| body.commits());
-        let cost = cost::VERIFY_CERTIFICATE * commits.clone().count() as u32;
-        let sizes = commits.map(|commit| commit.announcement.proposal.eb.referenced_bytes());
-        let referenced_bytes = sizes.sum();
-        let (config, parent) = (config.clone(), base.clone());
-        let job = Job::new(
-            "verify_skipped_blocks",
-            JobPriority::Block,
-            cost,
-            move |_| {
-                let result = verify_snapshot_blocks(&config, &parent, blocks).map_err(Box::new);
-                SyncJobResult::BodiesVerified { target, result }
-            },
-        );
-        effects.spawn(job.with_key(&[base.hash.as_ref(), target.hash.as_ref()]));
-        effects.spawn(create_proof_job(target, base.height));
-        let mut headers = Vec::from_iter(chain.iter_ancestry(&target.hash).cloned());
-        headers.reverse();
-        Some(Self {
+        max_output_bytes: u64,
+    ) -> Self {
+        effects.spawn(create_proof_job(chain.view().tip().height));
+        let now = effects.now;
+        Self {
             target,
-            start_time: effects.now,
-            deadline: effects.now + timeout,
-            referenced_bytes,
+            start_time: now,
+            deadline: now + timeout,
+            max_output_bytes,
+            state_hash: certificate
+                .as_ref()
+                .and_then(|certificate| certificate.link.source.state_hash),
+            certificate,
+            linking: None,
             proved_ancestor: None,
-            base: chain.view().confirmed.clone(),
-            headers,
-            blocks: Vec::new(),
-            state_hash: None,
-            asked_peers: Vec::new(),
-            next_request_time: effects.now,
-            reply: None,
-            outcomes: None,
-        })
+        }
     }
 
     /// The timeout assumes small outputs. So each part postpones the deadline by twice its link time,
     /// which keeps a download that uses half of the link.
-    pub fn compute_deadline(&self, diffusion: &Diffusion) -> Timestamp {
-        self.deadline + 2 * diffusion.get_snapshot_transfer_time(self.referenced_bytes / 2)
-    }
-
-    pub fn set_blocks(&mut self, blocks: Vec<SnapshotBlock>) {
-        self.blocks = blocks;
+    pub fn compute_deadline(&self, effects: &Effects, diffusion: &Diffusion) -> Timestamp {
+        let link_count = (self.linking.as_ref()).map_or(0, |linking| {
+            self.target.height - linking.download.get_linked_height()
+        });
+        self.deadline
+            + 2 * diffusion.get_snapshot_transfer_time(self.max_output_bytes)
+            + (effects.limits.base)
+                .compute_transfer_time(link_count * LINK_BYTES * LINK_TIME_FACTOR)
     }
 
     /// Returns the height of the target while no checkpoint has vouched for its state hash.
@@ -109,63 +117,133 @@ impl Attempt {
         self.state_hash.is_none().then_some(self.target.height)
     }
 
-    pub fn handle_outcomes(&mut self, peer: PeerId, outcomes: Vec<BlockOutcome>) {
-        // A reply of another length may answer the request of an earlier attempt.
-        if self.asked_peers.contains(&peer) && outcomes.len() == self.headers.len() {
-            self.reply.get_or_insert((peer, outcomes));
+    /// Lets the chain report a stored certificate that refutes one of its executed blocks.
+    pub fn handle_stored_proof(&mut self, chain: &Chain, source: Checkpoint) {
+        if (chain.view().get_block(source.height)).is_some_and(|block| {
+            block.hash == source.block
+                && source
+                    .state_hash
+                    .is_some_and(|hash| hash != block.state_hash)
+        }) {
+            self.proved_ancestor = Some(source);
         }
     }
 
-    /// Returns the import of `snapshot` once checkpoints vouch for it and all executed blocks are
-    /// confirmed. Fails if they vouch for another state.
+    pub fn handle_link_result(
+        &mut self,
+        effects: &mut Effects,
+        chain: &Chain,
+        id: u64,
+        result: &LinkJobResult,
+    ) {
+        if let Some(linking) = &mut self.linking {
+            let links = linking.download.handle_job_result(effects, id, result);
+            linking.record_links(chain, links);
+        }
+    }
+
+    /// Returns the import of `snapshot` once checkpoints vouch for it, its ancestors are linked and the
+    /// executed ones are confirmed.
     pub fn verify_snapshot(
         &mut self,
         effects: &mut Effects,
         config: &ChainConfig,
-        chain: &Chain,
-        finality: &Finality,
+        (chain, finality, committees): (&Chain, &Finality, &CommitteeSync),
         snapshot: Arc<AppliedBlock>,
-    ) -> Result<Option<Arc<SnapshotImport>>, String> {
-        self.state_hash = self
-            .state_hash
-            .or_else(|| self.find_state_hash(chain, finality));
+    ) -> Result<Option<Import>, Failure> {
+        self.state_hash = (self.state_hash).or_else(|| self.find_state_hash(chain, finality));
         let (actual, Some(expected)) = (snapshot.state_hash, self.state_hash) else {
             return Ok(None);
         };
         if actual != expected {
-            return Err(format!("its state hash is {actual}; expected {expected}"));
+            return Err(Failure::Invalid(format!(
+                "its state hash is {actual}; expected {expected}"
+            )));
         }
+        let target_link =
+            BlockLink::from_block(&snapshot).expect("the snapshot has the target's header");
         let mut finalized = chain.iter_ancestry(&finality.finalized().block);
-        if !finalized.any(|header| header.hash() == snapshot.hash) || self.blocks.is_empty() {
-            return Ok(None);
+        if self.linking.is_none()
+            && (self.certificate.is_some()
+                || finalized.any(|header| header.hash() == snapshot.hash))
+        {
+            self.linking = Some(self.start_linking(
+                effects,
+                chain,
+                committees,
+                &snapshot,
+                target_link.clone(),
+            )?);
         }
-        if self.outcomes.is_none() {
-            self.outcomes = self.find_outcomes(effects, chain, &snapshot);
-        }
-        let Some(outcomes) = &self.outcomes else {
+        let Some(linking) = &mut self.linking else {
             return Ok(None);
         };
-        let (view, tip) = (chain.view(), chain.view().tip());
-        if !view.unconfirmed.is_empty() {
-            let mut blocks = self.headers.iter().zip(outcomes);
-            let tip_entry = blocks.find(|(header, _)| header.hash() == tip.hash);
-            self.proved_ancestor = tip_entry.map(|(_, outcome)| Checkpoint {
-                state_hash: Some(outcome.state_hash),
-                ..Checkpoint::from_block(tip, finality.finalized().round)
-            });
+        if !linking.advance_download(effects, chain)? {
             return Ok(None);
         }
-        // A block that was being executed when the attempt began is confirmed by now.
-        let outcomes = &outcomes[outcomes.len() - self.blocks.len()..];
-        let blocks = self.blocks.drain(..).zip(outcomes.iter().copied());
-        Ok(Some(Arc::new(SnapshotImport {
-            base_committed_eb: view.confirmed.last_committed_eb,
-            blocks: Vec::from_iter(
-                blocks.filter(|(block, _)| block.header.height > view.confirmed.height),
-            ),
-            target: snapshot,
-            slot: config.get_slot(effects.now),
-        })))
+        let view = chain.view();
+        if !view.unconfirmed.is_empty() {
+            self.proved_ancestor = Some(linking.find_executed_ancestor(chain, finality));
+            return Ok(None);
+        }
+        let base_index = view.confirmed.praos.context().snapshot_index;
+        let unlinked = UnlinkedHistory {
+            heights: view.confirmed.height + 1..linking.download.get_linked_height(),
+            snapshot_indexes: base_index + 1..committees.get_origin_index(),
+        };
+        Ok(Some(Import {
+            snapshot: Arc::new(SnapshotImport {
+                base: view.confirmed.clone(),
+                links: vec![target_link],
+                target: snapshot,
+                slot: config.get_slot(effects.now),
+            }),
+            certificate: self.certificate.clone(),
+            unlinked: (self.certificate.is_some()
+                && unlinked.heights.start <= unlinked.heights.end)
+                .then_some(unlinked)
+                .filter(|unlinked| {
+                    !unlinked.heights.is_empty() || !unlinked.snapshot_indexes.is_empty()
+                }),
+        }))
+    }
+
+    /// Links down to the origin of the committees if its headers need verification or are few, and
+    /// always to a trusted checkpoint.
+    fn start_linking(
+        &self,
+        effects: &mut Effects,
+        chain: &Chain,
+        committees: &CommitteeSync,
+        snapshot: &AppliedBlock,
+        last_link: BlockLink,
+    ) -> Result<Linking, Failure> {
+        let confirmed = &chain.view().confirmed;
+        let header_verifier = match self.certificate {
+            Some(_) => (committees.create_header_verifier(effects.now, confirmed, snapshot))
+                .map_err(Failure::Invalid)?,
+            None => None,
+        };
+        let max_link_count = effects.limits.base.count_link_bytes(MAX_LINK_TIME) / LINK_BYTES;
+        let is_near =
+            self.certificate.is_none() || snapshot.height - confirmed.height <= max_link_count;
+        let min_height = match chain.find_trusted_height() {
+            Some(height) if committees.has_trusted_origin() => height,
+            _ if header_verifier.is_some() || is_near => confirmed.height + 1,
+            height => height.unwrap_or(snapshot.height),
+        };
+        let links = [last_link.clone()];
+        let verifier = LinkVerifier {
+            last_link,
+            header_verifier,
+        };
+        let mut linking = Linking {
+            download: LinkDownload::new(effects, verifier, min_height, LINK_PACE),
+            base: (&**confirmed).into(),
+            linked_blocks: BTreeMap::new(),
+        };
+        linking.record_links(chain, &links);
+        Ok(linking)
     }
 
     /// Under protocol version 1, the hash is in the next header, which the voters have verified.
@@ -177,70 +255,85 @@ impl Attempt {
                 .parent_state_hash
         })
     }
+}
 
-    /// Reads the outcomes from the headers, or else gets them from a peer and checks them against
-    /// the authentic `snapshot`.
-    fn find_outcomes(
-        &mut self,
-        effects: &mut Effects,
-        chain: &Chain,
-        snapshot: &AppliedBlock,
-    ) -> Option<Vec<BlockOutcome>> {
-        let headers = self.headers.iter();
-        let stated = headers.clone().skip(1).map(|child| {
-            Some(BlockOutcome {
-                state_hash: child.parent_state_hash?,
-                is_void: false,
-                applied_commit_count: None,
+impl Linking {
+    fn record_links(&mut self, chain: &Chain, links: &[BlockLink]) {
+        // A job may be executing the child of the tip.
+        let max_height = chain.view().tip().height + 1;
+        for BlockLink {
+            header, outcome, ..
+        } in links
+        {
+            if header.height <= max_height
+                || (chain.iter_required_blocks()).any(|point| point.height == header.height)
+            {
+                (self.linked_blocks).insert(header.height, (header.hash(), outcome.state_hash));
+            }
+        }
+    }
+
+    /// Returns whether all links have arrived. Fails if they contradict what the node knows.
+    fn advance_download(&mut self, effects: &mut Effects, chain: &Chain) -> Result<bool, Failure> {
+        let download = &mut self.download;
+        download.handle_tick(effects, chain);
+        let verifier =
+            (download.verifier.header_verifier.as_ref()).filter(|_| download.is_complete());
+        match (download.error.take()).or_else(|| verifier?.finish().err()) {
+            Some(LinkError::InvalidChain(reason)) => return Err(Failure::Invalid(reason)),
+            Some(error) => return Err(Failure::Abandoned(error.to_string())),
+            None if !download.is_complete() => return Ok(false),
+            None => {}
+        }
+        let mut expected = chain
+            .iter_required_blocks()
+            .chain([(&*chain.view().confirmed).into()]);
+        let conflict = expected.find(|point| {
+            (self.linked_blocks.get(&point.height)).is_some_and(|(hash, _)| *hash != point.hash)
+        });
+        let (last_link, base_height) = (
+            &download.verifier.last_link,
+            self.base.header.as_ref().map_or(0, |header| header.height),
+        );
+        let lacks_base =
+            last_link.header.height == base_height + 1 && !self.base.is_parent_of(last_link);
+        match conflict
+            .map(|point| point.height)
+            .or(lacks_base.then_some(base_height))
+        {
+            Some(height) => Err(Failure::Abandoned(format!(
+                "its chain has another block or state at height {height}"
+            ))),
+            None => Ok(true),
+        }
+    }
+
+    /// Returns the newest executed block that the links contain, or else the confirmed one.
+    fn find_executed_ancestor(&self, chain: &Chain, finality: &Finality) -> Checkpoint {
+        let (view, round) = (chain.view(), finality.finalized().round);
+        let linked = view.unconfirmed.iter().rev().find_map(|block| {
+            let &(_, state_hash) =
+                (self.linked_blocks.get(&block.height)).filter(|(hash, _)| *hash == block.hash)?;
+            Some(Checkpoint {
+                state_hash: Some(state_hash),
+                ..Checkpoint::from_block(block, round)
             })
         });
-        if let Some(outcomes) = stated.chain([Some(snapshot.get_outcome())]).collect() {
-            return Some(outcomes);
-        }
-        if let Some((peer, outcomes)) = self.reply.take() {
-            if snapshot.verify_history(&self.base, headers.zip(outcomes.iter().copied())) {
-                return Some(outcomes);
-            }
-            effects.report_violation(
-                peer,
-                "sent block outcomes that contradict a finalized state",
-            );
-        }
-        let sources = (chain.iter_peer_tips()).filter(|(_, tip)| tip.height >= self.target.height);
-        if self.next_request_time <= effects.now
-            && let Some((peer, _)) = sources.choose(&mut effects.rng)
-        {
-            self.next_request_time = effects.now + effects.request_timeout / 2;
-            self.asked_peers.push(peer);
-            let (from_height, target) = (self.base.height + 1, self.target);
-            effects.send(
-                peer,
-                Priority::Control,
-                SyncMessage::GetOutcomes {
-                    from_height,
-                    target,
-                },
-            );
-        }
-        None
+        linked.unwrap_or(Checkpoint::from_block(&view.confirmed, round))
     }
 }
 
 /// Reads the stored proof of the highest block up to `max_height`. If that refutes an executed block,
 /// as after a restart of a diverged node, the attempt ends before the download.
-fn create_proof_job(target: ChainPoint, max_height: Height) -> Job {
+fn create_proof_job(max_height: Height) -> Job {
     Job::new(
         "read_finality_proof",
         JobPriority::History,
         cost::READ_RECORD,
         move |context| {
-            // After a read error, the outcomes reveal the same mismatch.
+            // After a read error, the links reveal the same mismatch.
             let proof = context.store.get_finality_proof(max_height).ok().flatten();
-            let source = proof.map(|proof| proof.link.source);
-            SyncJobResult::StoredProofRead {
-                target,
-                source: source.filter(|source| source.state_hash.is_some()),
-            }
+            SyncJobResult::StoredProofRead(proof.map(|proof| proof.link.source))
         },
     )
 }

@@ -72,6 +72,7 @@ fn sign_header(
         parent.map_or(0, |parent| parent.slot + 1),
     );
     let draft = HeaderDraft {
+        next_validators_hash: None,
         slot,
         height: parent.map_or(1, |parent| parent.height + 1),
         parent_hash: parent.map_or(network.genesis_block.hash, Header::hash),

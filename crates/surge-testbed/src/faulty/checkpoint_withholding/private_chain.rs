@@ -78,6 +78,7 @@ fn forge_block(
     let context = parent.praos.get_epoch_context(config, slot)?;
     let proof = evaluate_leadership(config, &context, &keys.pool_id, &keys.vrf, slot)?;
     let draft = HeaderDraft {
+        next_validators_hash: None,
         slot,
         height: parent.height + 1,
         parent_hash: parent.hash,

@@ -223,6 +223,7 @@ fn skipped_blocks_are_indexed_in_order() {
             Some(block.state_hash),
         );
         stores.write_records([Record::IndexSnapshotBlock(BlockData {
+            is_void: false,
             height: block.height,
             body: block.body.clone(),
             endorser_blocks: vec![stores.data.clone(); block.endorser_blocks.len()],

@@ -29,21 +29,6 @@ fn paused_pool_converges_during_a_surge_with_inline_datums() {
     }
 }
 
-/// A snapshot crosses only one epoch boundary, so the node replays the others, with every body.
-#[test]
-#[should_panic(expected = "known violations: [Violation { promise: \"converges\"")]
-fn node_with_an_empty_disk_converges_after_many_busy_epochs() {
-    let text = describe_slow_links(
-        1,
-        "node_count = 5",
-        "duration_s = 800, tx_per_s = 100, entry_nodes = [0]",
-    ) + &describe_fault("wipe_disk", 4..5, 700..702);
-    let text = text.replace("[chain]", "[chain]\nepoch_length_slots = 160");
-    for (violations, _) in iter_runs(&text, SEED_COUNT, |_| {}) {
-        assert_no_violation(&violations, &CONVERGENCE_PROMISES);
-    }
-}
-
 #[test]
 #[should_panic(expected = "known violations: [Violation { promise: \"converges\"")]
 fn two_relays_converge_behind_a_saturated_gateway() {

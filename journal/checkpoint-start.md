@@ -1,0 +1,35 @@
+# A start from a checkpoint
+
+**Problem.** Three known issues had one cause: a [snapshot](snapshots.md) was authenticated through the header tree, and had only outputs.
+It crossed one epoch boundary at most, so a node behind pruned peers never caught up, and a new node replayed everything. It stayed in memory, up to 256 MB.
+And without positions, a wallet's pages got 503, which Mesh shows as an empty wallet. [docs/protocol.md](../docs/protocol.md#snapshots) has the rules.
+
+## Positions
+
+| Option | Verdict |
+|---|---|
+| Send positions, and trust the offer of most peers | No cost, but peers could then reorder a list, and pages from two nodes would omit outputs. Kept only for outputs from before version 5, which no node can be required to know |
+| Put the position into each element of the UTxO hash | An EB is hashed when it is validated, before its height is known, and one output has different positions on two forks |
+| A hash that is linear in the position, so that a commit shifts a whole EB at once | The lattice hash has 16-bit lanes, and is not collision resistant with large coefficients |
+| Sign a hash of the positions in the checkpoint, 28 blocks later | It leaves the commit's path, but every vote grows, and a state hash no longer authenticates a snapshot by itself |
+| **A second lattice hash, updated once per block** | Chosen. A commit now looks up each input and hashes each change |
+
+## Authentication
+
+A state hash already covered the stake snapshots of its epoch and of the next. No node confirms a block of an epoch without a certificate by that epoch's own committee, so every store sees one,
+and keeps it with the inputs of the state hash. `EpochProof::verify` and `CommitteeAnchor::leads_to` in `surge-consensus` are the whole verifier, without I/O. A proof of a transaction can start from the same anchor.
+
+**A wrong premise.** The plan was that verifying every header protects an old anchor from leaked voting keys. It does not: under deferred execution a header commits to no state. Old voting keys can sign
+a real block with a false next committee, whose own fresh keys then forge valid headers. That needs no stake at all, whereas a replay computes each committee. So headers now name the next validator set.
+That is no validity rule, because a node may adopt a block before it knows that set. A majority of each epoch's attestations restores what a replay gives: the attacker needs a header key of that epoch.
+Requiring a dense chain too would be stronger, but gains nothing while a failed attempt falls back to a replay.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What a trusted checkpoint names | Also the hashes of two validator sets | The block hash alone binds no committee. A state hash would need its inputs, 9 kB per block, on every peer |
+| The direction of the headers | Downward, each with its outcome and history hash. A false one is detected at once, and a verified one can be stored for good | Upward: nothing is authentic until the end, so a year of headers would wait in a staging area, and no liar could be named |
+| The bodies of skipped blocks | Fetched by the backfill, which completes each block's record | Before the import, as until now: pruned peers lack them, and they had to fit in memory. Their certificates are no longer verified; the checkpoint covers them |
+| Where chunks wait | One file each, named by range and hash, without a sync | The LSM tree writes each twice |
+| Resuming | Staged chunks join the outputs that the node has, so the usual fingerprints skip them | Resuming the same snapshot only: peers cannot keep one for every slow node |
+| An invalid state | Detected at the end; the peers that offered all of it are banned | A lattice hash per group of chunks: a liar makes the last group fit, so it saves only half of the download |
+| Peers of wire version 5 | Exchange no snapshots | Two formats of chunks, and a second mode without positions |
