@@ -123,6 +123,11 @@ impl Bundler {
         self.staging[class as usize].transactions.push_back(staged);
     }
 
+    /// Returns the time until the node's turn, less the jitter of ticks.
+    pub fn get_turn_wait(&self, now: Timestamp) -> Option<Duration> {
+        Some(self.turn_time?.duration_since(now + TICK_INTERVAL / 2))
+    }
+
     /// Lists the ordinary transactions that wait only for the next partial bundle.
     pub fn list_waiting(&self, now: Timestamp) -> Vec<Arc<VerifiedTransaction>> {
         (self.staging[BundleClass::Ordinary as usize]
@@ -145,9 +150,7 @@ impl Bundler {
         version: ProtocolVersion,
         local: &mut LocalTransactions,
     ) {
-        // Ticks jitter.
-        let turn_wait =
-            (self.turn_time).map(|time| time.duration_since(effects.now + TICK_INTERVAL));
+        let turn_wait = self.get_turn_wait(effects.now);
         if turn_wait == Some(Duration::ZERO) {
             (self.turn_time, self.last_turn_time) = (None, effects.now);
         }

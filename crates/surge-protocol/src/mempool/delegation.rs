@@ -8,14 +8,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::Rng;
-use surge_consensus::Timestamp;
+use surge_consensus::{Timestamp, VerifiedBundle};
 use surge_crypto::ed25519;
 use surge_ledger::{TransactionId, VerifiedTransaction};
 
 use super::{
     EncodedTransaction, Mempool, MempoolMessage, SERVICE_INTERVAL,
     bundler::MAX_TURN_WAIT,
-    local::{Entry, Stage},
+    local::{Entry, QueueClass, Stage},
     pending::ListedTransactions,
 };
 use crate::{Effects, PeerId, PeerInfo, Priority, WireVersion, token_bucket::TokenBucket};
@@ -29,6 +29,8 @@ const BUNDLE_TIMEOUT: Duration = Duration::from_millis(800);
 /// Times for which a peer's turns are ignored after it has refused a transaction, and has lost one.
 const REFUSAL_BACKOFF: Duration = Duration::from_secs(5);
 const FAILURE_BACKOFF: Duration = Duration::from_secs(600);
+/// Replaces [`FAILURE_BACKOFF`] if the bundle was only late, as after a pause. It doubles each time.
+const MIN_LATENESS_BACKOFF: Duration = Duration::from_secs(10);
 /// A node delegates at most this fraction of its link's rate, and accepts as much from each peer.
 const LINK_DIVISOR: u64 = 100;
 
@@ -48,6 +50,9 @@ struct PeerState {
     /// Its announcements are ignored until this time, so that it cannot attract every transaction.
     next_announcement_time: Timestamp,
     backoff_time: Timestamp,
+    /// The transaction whose timeout has set `backoff_time`.
+    overdue_id: Option<TransactionId>,
+    lateness_backoff: Duration,
     /// Whether nodes relay its bundles without delay.
     is_regular_origin: bool,
     /// Pays for what it delegates to this node.
@@ -91,6 +96,8 @@ impl Delegator {
             turn_time: Timestamp::default(),
             next_announcement_time: Timestamp::default(),
             backoff_time: Timestamp::default(),
+            overdue_id: None,
+            lateness_backoff: MIN_LATENESS_BACKOFF,
             is_regular_origin: false,
             allowance: create_allowance(effects, 2),
         };
@@ -132,6 +139,27 @@ impl Delegator {
         self.extend_backoff(peer, now + FAILURE_BACKOFF);
     }
 
+    fn record_timeout(&mut self, now: Timestamp, peer: PeerId, id: TransactionId) {
+        self.record_failure(now, peer);
+        if let Some(state) = self.peers.get_mut(&peer) {
+            state.overdue_id = Some(id);
+        }
+    }
+
+    /// Shortens the backoff of the origin of `verified` if that has its overdue transaction.
+    pub fn record_bundle(&mut self, now: Timestamp, verified: &VerifiedBundle) {
+        let is_included =
+            |id: &mut _| (verified.transactions.iter()).any(|transaction| transaction.id() == *id);
+        for state in self.peers.values_mut() {
+            if state.identity == *verified.bundle.origin()
+                && state.overdue_id.take_if(is_included).is_some()
+            {
+                state.backoff_time = now + state.lateness_backoff;
+                state.lateness_backoff = FAILURE_BACKOFF.min(2 * state.lateness_backoff);
+            }
+        }
+    }
+
     fn extend_backoff(&mut self, peer: PeerId, time: Timestamp) {
         if let Some(state) = self.peers.get_mut(&peer) {
             state.backoff_time = state.backoff_time.max(time);
@@ -160,6 +188,17 @@ impl Mempool {
         !lane.has_backlog()
             && !lane.slow_quorum.is_quorum_slow()
             && lane.load.download_backlog_bytes < lane.limits().release_bytes_per_s / 2
+    }
+
+    /// Returns whether a new transaction or the node's turn must not wait for the next service
+    /// interval. While there are turns, an earlier release adds no bundle.
+    pub(super) fn is_release_due(&self, effects: &Effects) -> bool {
+        let Some(turn_wait) = self.bundler.get_turn_wait(effects.now) else {
+            return false;
+        };
+        self.flow.pacer.has_spare_capacity
+            && effects.readiness.may_report_chain()
+            && (turn_wait.is_zero() || self.local.sizes().get_queued_bytes(QueueClass::New) > 0)
     }
 
     /// Announces the next turn of this node, if the previous one has passed.
@@ -280,7 +319,7 @@ impl Mempool {
             (self.local).set_stage(id, Stage::Forwarded(peer), now + BUNDLE_TIMEOUT);
         } else {
             self.counters.delegation_timeouts += 1;
-            self.delegator.record_failure(now, peer);
+            self.delegator.record_timeout(now, peer, *id);
         }
         is_extended
     }

@@ -387,6 +387,9 @@ impl Mempool {
 
     pub fn handle_tick(&mut self, effects: &mut Effects, load: HostLoad) {
         if effects.now < self.next_service_time {
+            if self.is_release_due(effects) {
+                self.release_transactions(effects);
+            }
             return;
         }
         // Ticks jitter, so a whole interval from now would often skip the tick that is due.
@@ -548,6 +551,7 @@ impl Mempool {
             .now
             .duration_since(self.config.get_slot_start(bundle.bundle.slot()));
         self.traffic.record_arrival(effects.now, &bundle.bundle);
+        self.delegator.record_bundle(effects.now, &bundle);
         // A bundle that is about to expire must not keep this node from bundling a transaction.
         if age < Duration::from_millis(self.config.lane.bundle_lifetime_ms / 2) {
             self.local.mark_bundled(effects, &bundle.transactions);

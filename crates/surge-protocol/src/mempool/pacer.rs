@@ -68,6 +68,8 @@ pub(super) struct ReleasePacer {
     allowance: Allowance,
     backlog_allowance: Allowance,
     priority_allowance: Allowance,
+    /// Whether admissions leave beyond `allowance`.
+    pub has_spare_capacity: bool,
     /// What the node may release beyond `allowance`.
     spare_bytes: u64,
     /// What the backlog may release ahead of new transactions.
@@ -172,7 +174,8 @@ impl ReleasePacer {
                 false => lane.get_capacity() * PRIORITY_FRACTION,
             };
         (self.priority_allowance).refill_bytes(interval, priority_bytes_per_s);
-        self.spare_bytes = match lane.has_spare_capacity() && median_wait_s < 1.0 {
+        self.has_spare_capacity = lane.has_spare_capacity() && median_wait_s < 1.0;
+        self.spare_bytes = match self.has_spare_capacity {
             true => self.spare_bytes.min(sizes.count_queued_bytes()),
             false => 0,
         };

@@ -24,17 +24,26 @@ fn create_node() -> TestNode {
         (node.mempool).add_peer(&mut node.effects, PeerId(index as u64), &info);
     }
     node.mempool.update_peer_origins(|_| true);
-    node.receive_transactions(&create_payments(&NETWORK, 1_000..1_500));
+    wait_for_turn(&mut node, 1_000);
+    node
+}
+
+/// Makes the links busy with 1,000 payments from `fund_index` on, and runs until a turn has passed.
+fn wait_for_turn(node: &mut TestNode, fund_index: usize) {
+    let (traffic, max_slot) = (
+        create_payments(&NETWORK, fund_index..fund_index + 1_000),
+        node.get_slot() + 100,
+    );
+    node.receive_transactions(&traffic[..500]);
     for _ in 0..2 {
         node.sent.clear();
-        while !has_announced_turn(&node) {
-            assert!(node.get_slot() < 100, "the node announces no turn");
+        while !has_announced_turn(node) {
+            assert!(node.get_slot() < max_slot, "the node announces no turn");
             node.advance_step();
         }
     }
     node.sent.clear();
-    node.receive_transactions(&create_payments(&NETWORK, 1_500..2_000));
-    node
+    node.receive_transactions(&traffic[500..]);
 }
 
 fn has_announced_turn(node: &TestNode) -> bool {
@@ -94,6 +103,16 @@ fn a_transaction_goes_to_the_first_turn_that_it_can_reach_and_is_sealed_once() {
 }
 
 #[test]
+fn an_idle_queue_delegates_at_the_next_tick() {
+    let mut node = create_node();
+    announce_turn(&mut node, 1, 300);
+    node.submit_transaction(&NETWORK.create_payment(0)).unwrap();
+    node.effects.now += surge_protocol::TICK_INTERVAL;
+    node.mempool.handle_tick(&mut node.effects, node.load);
+    assert_eq!(node.get_metric("mempool_delegated_total"), 1);
+}
+
+#[test]
 fn a_child_follows_its_delegated_parent() {
     let (mut node, parent) = (create_node(), NETWORK.create_payment(0));
     announce_turn(&mut node, 1, 600);
@@ -130,6 +149,23 @@ fn a_silent_peer_delays_one_transaction_by_about_a_second() {
     announce_turn(&mut node, 2, 500);
     let next = NETWORK.create_payment(1);
     assert_eq!(submit_and_find_peer(&mut node, &next), Some(2));
+}
+
+#[test]
+fn only_a_peer_whose_bundle_was_late_is_soon_used_again() {
+    for (origin_index, expected) in [(1, Some(1)), (2, None)] {
+        let (mut node, payment) = (create_node(), NETWORK.create_payment(0));
+        announce_turn(&mut node, 1, 300);
+        assert_eq!(submit_and_find_peer(&mut node, &payment), Some(1));
+        node.advance_seconds(2);
+        node.receive_bundle(origin_index, None, &[payment]);
+        node.commit_pool();
+        node.advance_seconds(11);
+        wait_for_turn(&mut node, 2_000);
+        announce_turn(&mut node, 1, 300);
+        let next = NETWORK.create_payment(1);
+        assert_eq!(submit_and_find_peer(&mut node, &next), expected);
+    }
 }
 
 #[test]

@@ -116,7 +116,10 @@ impl Subscribers {
             if holders.contains(index) || !mesh[index].salt.is_some_and(is_subscribed) {
                 continue;
             }
-            if mesh.get_uplink_queue_delay() <= MAX_QUEUE_DELAY
+            // The node's own bundles overtake the unreferenced ones that it relays.
+            let has_short_queue = mesh.get_uplink_queue_delay() <= MAX_QUEUE_DELAY
+                || priority < Priority::Unreferenced && !mesh.is_uplink_full();
+            if has_short_queue
                 && !subscriber.skipped_ids.contains(&id)
                 && subscriber.allowance.try_take(now, bundle.size().into())
                 && mesh.try_send_reply(
