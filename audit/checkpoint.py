@@ -66,8 +66,17 @@ class Drill:
             if index % len(outputs) == 0:
                 require(lambda: get_json(pool, "/v1/status")["pending_count"] < MAX_PENDING_COUNT)
         for output in outputs[: count // RECIPIENT_COUNT]:
-            path = f"/v1/transactions/{output.transaction_id}"
-            require(lambda path=path: get_json(pool, path)["status"] == "confirmed")
+            self.wait_for_confirmation(output.transaction_id)
+
+    def wait_for_confirmation(self, transaction_id: str) -> None:
+        path = f"/v1/transactions/{transaction_id}"
+        require(lambda: get_json(self.pool, path)["status"] == "confirmed")
+
+    def kill_relay_when(self, condition: Callable[[], bool]) -> None:
+        require(lambda: condition() or is_ready(self.relay), 0.01)
+        if is_ready(self.relay):
+            raise AssertionError("the relay was ready before it was killed")
+        self.relay.kill_process()
 
     def list_pages(self, node: Node, block_hash: str) -> list[Any]:
         path = self.faucet.pending_outputs_path.replace("pending=true", f"block={block_hash}")
@@ -94,10 +103,7 @@ class Drill:
         relay, start_time, log = self.relay, time.monotonic(), ""
         relay.start_process()
         for condition in kill_conditions:
-            require(lambda condition=condition: condition() or is_ready(relay), 0.01)
-            if is_ready(relay):
-                raise AssertionError(f"{name}: the relay was ready before it was killed")
-            relay.kill_process()
+            self.kill_relay_when(condition)
             log += relay.read_log()
             relay.start_process()
         require(lambda: is_ready(relay))

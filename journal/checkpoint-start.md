@@ -24,6 +24,9 @@ a real block with a false next committee, whose own fresh keys then forge valid 
 That is no validity rule, because a node may adopt a block before it knows that set. A majority of each epoch's attestations restores what a replay gives: the attacker needs a header key of that epoch.
 Requiring a dense chain too would be stronger, but gains nothing while a failed attempt falls back to a replay.
 
+A review of the first version found two more ways for old keys alone, and a crash. Nothing tied a certificate's committee to the snapshot's epoch, so the genesis committee could sign a false state of any block.
+Ages came from a round and a header that the signers choose; they now come from verified headers. And the stakes of an unauthenticated proof could overflow a sum, which let any peer abort a node.
+
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | What a trusted checkpoint names | Also the hashes of two validator sets | The block hash alone binds no committee. A state hash would need its inputs, 9 kB per block, on every peer |

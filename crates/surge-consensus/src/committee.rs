@@ -95,7 +95,7 @@ impl Committee {
         seats
             .iter_ones()
             .filter_map(|index| Some(self.seats.get(index)?.stake))
-            .sum()
+            .fold(0, Coin::saturating_add)
     }
 
     /// Returns the seat of `pool_id`.

@@ -58,7 +58,7 @@ impl FromStr for CommitteeAnchor {
     fn from_str(text: &str) -> Result<Self, String> {
         let parse_parts = |mut parts: std::str::SplitN<'_, char>| {
             Some(Self {
-                snapshot_index: parts.next()?.parse().ok()?,
+                snapshot_index: parts.next()?.parse::<u32>().ok()?.into(),
                 hashes: [parts.next()?.parse().ok()?, parts.next()?.parse().ok()?],
             })
         };
@@ -147,6 +147,8 @@ pub enum EpochProofError {
         "the header, the state or the stake snapshot is not the one that the certificate signs"
     )]
     HashMismatch,
+    #[error("the epoch's timing breaks a constraint")]
+    InvalidTiming,
     #[error(transparent)]
     Certificate(#[from] CertificateError),
 }
@@ -188,6 +190,11 @@ impl EpochProof {
         let (anchor, context) = self
             .open_state(config)
             .ok_or(EpochProofError::HashMismatch)?;
+        // The leader threshold is defined only for a valid timing.
+        if let Some(timing) = &context.parameters.timing {
+            (config.get_timing_constraints().check_timing(timing))
+                .map_err(|_| EpochProofError::InvalidTiming)?;
+        }
         (self.certificate).verify(&config.get_era_id_at(self.header.slot), &context.committee)?;
         Ok(ProvedEpoch {
             anchor,
@@ -236,4 +243,38 @@ impl EpochProof {
 
 fn has_own_committee(CheckpointCertificate { link, .. }: &CheckpointCertificate) -> bool {
     link.is_finalizing() && link.source.snapshot_index == link.target.snapshot_index
+}
+
+#[cfg(test)]
+mod tests {
+    use surge_ledger::Coin;
+
+    use super::*;
+    use crate::testing::{BlockContent, TestNetwork};
+    use crate::{ChainRule, CheckpointLink, VoteSubject};
+
+    /// A peer needs no key to make the hashes of such a proof consistent.
+    #[test]
+    fn proof_whose_stake_overflows_is_rejected() {
+        let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[600, 400], |_| {});
+        let block = network.extend_chain(&network.genesis_block, BlockContent::default());
+        let link = CheckpointLink {
+            source: Checkpoint::from_block(&block, 1),
+            target: Checkpoint::from_block(&block, 2),
+            nominee: None,
+        };
+        let (committee, subject) = (
+            &block.praos.context().committee,
+            VoteSubject::Checkpoint(link),
+        );
+        let certificate = network.create_certificate(committee, subject, 0..2);
+        let mut proof =
+            EpochProof::new(&block, CheckpointCertificate { link, certificate }).unwrap();
+        let mut pools = proof.stake.to_vec();
+        pools.iter_mut().for_each(|pool| pool.stake = Coin::MAX);
+        proof.stake = StakeSnapshot::new(pools);
+        proof.state.snapshots[0].1 = proof.stake.digest();
+        proof.certificate.link.source.state_hash = Some(proof.state.compute_hash());
+        assert!(proof.verify(&network.config).is_err());
+    }
 }

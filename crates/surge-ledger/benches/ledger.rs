@@ -113,6 +113,7 @@ fn create_workload() -> (LedgerGenesis, Vec<Bytes>) {
 /// Verifies, validates and commits one endorser block.
 fn process_batch(
     tip: &mut LedgerState,
+    height: u64,
     batch: &[Bytes],
     timers: &mut Timers,
 ) -> Vec<Arc<VerifiedTransaction>> {
@@ -123,6 +124,7 @@ fn process_batch(
             .map(Result::unwrap)
             .collect()
     });
+    *tip = tip.clone().begin_block(height);
     let mut batch = tip.begin_batch(&LedgerParameters::default(), CONTEXT);
     timers
         .measure("apply", || {
@@ -132,9 +134,13 @@ fn process_batch(
         })
         .unwrap();
     let (_, diff) = timers.measure("finish", || batch.finish());
+    let parent = tip.clone();
     *tip = timers
         .measure("apply_diff", || tip.apply_diff(&diff))
         .unwrap();
+    timers.measure("hash_positions", || {
+        tip.hash_positions(&parent, [&diff].into_iter())
+    });
     verified
 }
 
@@ -146,15 +152,15 @@ fn measure_surge() {
     let mut tip = LedgerState::from_genesis(&genesis).unwrap();
     let mut states = Vec::new();
     let initial_heap_bytes = get_heap_bytes();
-    for batch in warm_up.chunks(BATCH_SIZE) {
-        process_batch(&mut tip, batch, &mut Timers::default());
+    for (batch, height) in warm_up.chunks(BATCH_SIZE).zip(1..) {
+        process_batch(&mut tip, height, batch, &mut Timers::default());
         states.push(tip.clone());
     }
     let diff_bytes = (get_heap_bytes() - initial_heap_bytes) / warm_up.len();
     let (mut timers, mut verified_bytes) = (Timers::default(), 0);
-    for batch in steady.chunks(BATCH_SIZE) {
+    for (batch, height) in steady.chunks(BATCH_SIZE).zip(LAYER_COUNT as u64 + 1..) {
         verified_bytes =
-            count_freed_bytes(process_batch(&mut tip, batch, &mut timers)) / batch.len();
+            count_freed_bytes(process_batch(&mut tip, height, batch, &mut timers)) / batch.len();
         states.push(tip.clone());
         timers.measure("flatten", || states.remove(0).flatten());
     }

@@ -9,8 +9,8 @@ use std::{
 
 use rand::seq::IteratorRandom;
 use surge_consensus::{
-    AppliedBlock, CertificateError, ChainConfig, CheckpointCertificate, Committee, CommitteeAnchor,
-    Height, Timestamp,
+    AppliedBlock, CertificateError, ChainConfig, CheckpointCertificate, CheckpointLink, Committee,
+    CommitteeAnchor, Header, Height, Timestamp, verify_issuer,
 };
 use surge_crypto::Hash32;
 use surge_ledger::Slot;
@@ -36,7 +36,7 @@ pub(super) const MAX_CHECKPOINT_AGE_ROUNDS: u64 = 2;
 struct Origin {
     height: Height,
     snapshot_index: u64,
-    /// Of a trusted checkpoint, only a slot in its epoch, once that epoch's proof has arrived.
+    /// Of a trusted checkpoint, only the unverified slot of its epoch's proof, once that has arrived.
     slot: Option<Slot>,
 }
 
@@ -253,9 +253,11 @@ impl CommitteeSync {
             }
         }
         let is_usable = |CheckpointCertificate { link, .. }: &&CheckpointCertificate| {
-            // Headers vouch only for the committees, so the one that signs the state must be recent.
-            let is_recent =
-                effects.now <= self.config.get_round_start(link.target.round) + MAX_ANCHOR_AGE;
+            // The signers choose the round, so this only saves a download that `check_ages` would reject.
+            let is_recent = effects
+                .now
+                .duration_since(self.config.get_round_start(link.target.round))
+                <= MAX_ANCHOR_AGE;
             let is_attested = (self.unattested_index).is_none_or(|index| {
                 index <= self.origin.snapshot_index
                     || link.source.snapshot_index <= self.origin.snapshot_index + 1
@@ -309,7 +311,7 @@ impl CommitteeSync {
                 self.certificates.truncate(RETAINED_COUNT);
             }
             // The committee of an old origin's successor is not certain before the headers have attested it.
-            Err(_) if self.is_origin_old(effects.now) => {}
+            Err(_) if self.has_trusted_origin() || self.is_origin_old(effects.now) => {}
             Err(error) => effects.report_violation(
                 peer,
                 format_args!("invalid checkpoint certificate: {error}"),
@@ -318,13 +320,24 @@ impl CommitteeSync {
     }
 
     /// Returns the verifier of the headers from `snapshot` down to the origin, unless that is a recent
-    /// confirmed block. Fails if `snapshot` has other validator sets than the proofs.
+    /// confirmed block. Fails if `snapshot` has other validator sets than the proofs, or if the signers of
+    /// `link` are not its committee or the next one.
     pub fn create_header_verifier(
         &self,
         now: Timestamp,
         confirmed: &AppliedBlock,
         snapshot: &AppliedBlock,
+        link: &CheckpointLink,
     ) -> Result<Option<HeaderVerifier>, String> {
+        let (context, signer_index) = (snapshot.praos.context(), link.target.snapshot_index);
+        let index = context.snapshot_index;
+        if index < self.origin.snapshot_index
+            || !(index..=index.saturating_add(1)).contains(&signer_index)
+        {
+            return Err(format!(
+                "committee {signer_index} has signed a state with stake snapshot {index}"
+            ));
+        }
         let contexts = snapshot.anchors().iter().map(|anchor| &anchor.context);
         let mut known =
             contexts.filter(|context| context.snapshot_index >= self.origin.snapshot_index);
@@ -336,6 +349,10 @@ impl CommitteeSync {
                 context.snapshot_index
             ));
         }
+        if let Some(header) = &snapshot.header {
+            verify_issuer(&self.config, context, header)
+                .map_err(|error| format!("its header is invalid: {error}"))?;
+        }
         let is_old = self.is_origin_old(now);
         Ok(
             (is_old || self.origin.height == 0 || self.has_trusted_origin()).then(|| {
@@ -344,16 +361,43 @@ impl CommitteeSync {
                     self.config.clone(),
                     self.hashes.clone(),
                     self.origin.snapshot_index,
-                    is_old,
                     contexts,
                 )
             }),
         )
     }
 
+    /// Fails if a snapshot at `slot` would rest on old voting keys alone. `verifier` has verified every
+    /// header down to `last_header`, which is the trusted block if that is the origin.
+    pub fn check_ages(
+        &self,
+        now: Timestamp,
+        slot: Slot,
+        last_header: &Header,
+        verifier: &HeaderVerifier,
+    ) -> Result<(), String> {
+        let origin_slot = self.origin.slot.filter(|_| !self.has_trusted_origin());
+        if !self.is_old(now, origin_slot.unwrap_or(last_header.slot)) {
+            Ok(())
+        } else if self.is_old(now, slot) {
+            Err(format!("its block is older than {MAX_ANCHOR_AGE:?}"))
+        } else if verifier.lacks_attestation {
+            Err(
+                "no header of some epoch names the next committee; set a recent trusted_checkpoint"
+                    .into(),
+            )
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Only [`Self::check_ages`] is certain about a trusted checkpoint.
     fn is_origin_old(&self, now: Timestamp) -> bool {
-        (self.origin.slot)
-            .is_none_or(|slot| now > self.config.get_slot_start(slot) + MAX_ANCHOR_AGE)
+        (self.origin.slot).is_none_or(|slot| self.is_old(now, slot))
+    }
+
+    fn is_old(&self, now: Timestamp, slot: Slot) -> bool {
+        now.duration_since(self.config.get_slot_start(slot)) > MAX_ANCHOR_AGE
     }
 
     fn advance_offer(

@@ -414,6 +414,8 @@ fn estimate_replay_time(
     diffusion: &Diffusion,
     block_count: Height,
 ) -> Duration {
+    // A trusted checkpoint may have any height.
+    let block_count = block_count.min(u32::MAX.into());
     let blocks = view.unconfirmed.iter().rev().chain([&view.confirmed]);
     let bodies = Vec::from_iter(blocks.take(SAMPLE_BLOCK_COUNT).map(|block| &block.body));
     let extrapolate_bytes = |count_bytes: fn(&BlockBody) -> u64| {

@@ -3,15 +3,19 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
-use surge_crypto::{Hash32, codec};
-use surge_ledger::{Datum, Output, Value};
+use surge_crypto::Hash32;
+
 use surge_protocol::{
     ChainPoint, ChainView, Message, Record, Store,
     diffusion::{DiffusionMessage, SnapshotMessage},
     sync::SyncMessage,
 };
 
-use crate::{confirmation::create_proof, harness::Harness};
+use crate::{
+    confirmation::create_proof,
+    harness::{Harness, create_status},
+    snapshot_sync::create_datum_payment,
+};
 
 const EPOCH_SLOTS: u64 = 1_000;
 const BLOCKS_PER_EPOCH: usize = 3;
@@ -248,7 +252,7 @@ fn node_with_a_recent_confirmed_block_needs_no_header_of_a_long_outage() {
     harness.edit_reply = refuse_links;
     harness.run_for_ms(5_000);
     let proof = harness.server_disk.finalized[&1].clone();
-    harness.send_message(crate::harness::create_status(Some(proof)));
+    harness.send_message(create_status(Some(proof)));
     harness.run_for_ms(5_000);
     assert_eq!(harness.view.confirmed.hash, first.hash);
     assert!(fixture.catch_up());
@@ -299,13 +303,18 @@ fn committee_that_the_headers_contradict_is_not_followed() {
 fn from_an_old_anchor_a_header_of_each_epoch_must_name_the_next_committee() {
     let remove_attestations: fn(&mut HeaderFields) = |header| header.next_validators_hash = None;
     for (last_epoch, edit_header, is_followed) in [
-        (3, remove_attestations, true),
+        (4, remove_attestations, true),
         (OLD_EPOCH_COUNT, remove_attestations, false),
         (OLD_EPOCH_COUNT, |_| {}, true),
     ] {
-        let mut fixture = Fixture::with_headers([1, 2, last_epoch], edit_header);
-        fixture.start_node();
-        assert_eq!(fixture.catch_up(), is_followed, "epoch {last_epoch}");
+        for is_trusted in [false, true] {
+            let mut fixture = Fixture::with_headers([1, 2, 3, last_epoch], edit_header);
+            if is_trusted {
+                fixture.trust_block(4);
+            }
+            fixture.start_node();
+            assert_eq!(fixture.catch_up(), is_followed, "epoch {last_epoch}");
+        }
     }
 }
 
@@ -372,17 +381,7 @@ fn peer_with_a_false_proof_certificate_or_link_is_banned_and_the_next_one_suffic
 fn download_resumes_after_a_restart_although_the_peer_offers_a_newer_block() {
     let mut fixture = Fixture::new([]);
     let network = fixture.harness.network.clone();
-    let create_payment = |fund_index: usize| {
-        let hashes = (0..25).map(|index| Hash32::digest(&codec::encode(&(fund_index, index))));
-        let datum = codec::encode(&Vec::from_iter(hashes));
-        let (value, datum) = (Value::from_coin(5_000_000), Some(Datum::Inline(&datum)));
-        let output = Output::with_attachments(&network.wallet_address, &value, datum, None);
-        network.sign_transaction(
-            network
-                .begin_payment(fund_index)
-                .add_output(output.unwrap()),
-        )
-    };
+    let create_payment = |index| create_datum_payment(&network, index);
     let extend_chain = |blocks: &mut Vec<Arc<AppliedBlock>>, block_count| {
         for _ in 0..block_count {
             let (parent, index) = (blocks.last().unwrap(), 25 * blocks.len());
@@ -426,4 +425,63 @@ fn download_resumes_after_a_restart_although_the_peer_offers_a_newer_block() {
             .unwrap()
             .is_empty()
     );
+}
+
+#[test]
+fn trusted_checkpoint_at_the_greatest_height_only_keeps_the_node_from_catching_up() {
+    let mut fixture = Fixture::new(1..=2);
+    fixture.trust_block(4);
+    (fixture
+        .harness
+        .settings
+        .trusted_checkpoint
+        .as_mut()
+        .unwrap())
+    .height = Height::MAX;
+    fixture.start_node();
+    assert!(!fixture.catch_up());
+    assert!(!fixture.harness.readiness.may_sign());
+}
+
+/// Returns `block` with its true header and history, but with the ledger of the genesis.
+fn forge_state(network: &TestNetwork, block: &AppliedBlock) -> Arc<AppliedBlock> {
+    let mut forged = block.clone();
+    forged.ledger = network.genesis_block.ledger.clone();
+    let Err(RestoreError::StateHash { actual, .. }) =
+        AppliedBlock::restore(&network.config, forged.get_summary(), &forged.ledger)
+    else {
+        panic!("the ledger is unchanged");
+    };
+    forged.state_hash = actual;
+    forged.into()
+}
+
+#[test]
+fn genesis_committee_cannot_vouch_for_the_state_of_a_later_epoch() {
+    let mut fixture = Fixture::new([1, 2, OLD_EPOCH_COUNT]);
+    fixture.start_node();
+    let (network, finalized) = (fixture.harness.network.clone(), fixture.get_finalized());
+    let forged = forge_state(&network, &finalized);
+    let round = network.config.get_round(fixture.harness.now);
+    let [source, target] = [round - 1, round].map(|round| Checkpoint {
+        snapshot_index: 0,
+        ..Checkpoint::from_block(&forged, round)
+    });
+    let link = CheckpointLink {
+        source,
+        target,
+        nominee: None,
+    };
+    let committee = &network.genesis_block.praos.context().committee;
+    let certificate = network.create_certificate(committee, VoteSubject::Checkpoint(link), 0..4);
+    (fixture.harness.server_disk.finalized)
+        .insert(forged.height, CheckpointCertificate { link, certificate });
+    fixture.harness.serve_view(ChainView {
+        confirmed: forged.clone(),
+        unconfirmed: vec![fixture.blocks.last().unwrap().clone()],
+    });
+    fixture.catch_up();
+    assert!(fixture.harness.job_names.contains(&"restore_snapshot"));
+    assert_eq!(fixture.count_bans(), 1);
+    assert_ne!(fixture.harness.view.confirmed.state_hash, forged.state_hash);
 }

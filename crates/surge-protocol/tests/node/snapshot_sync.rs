@@ -477,6 +477,19 @@ fn body_with_an_out_of_order_commit_needs_no_eb_in_replay_or_backfill() {
     }
 }
 
+/// Creates a payment whose output has an incompressible datum of 850 B.
+pub fn create_datum_payment(network: &TestNetwork, fund_index: usize) -> Arc<VerifiedTransaction> {
+    let hashes = (0..25).map(|index| Hash32::digest(&codec::encode(&(fund_index, index))));
+    let datum = codec::encode(&Vec::from_iter(hashes));
+    let (value, datum) = (Value::from_coin(5_000_000), Some(Datum::Inline(&datum)));
+    let output = Output::with_attachments(&network.wallet_address, &value, datum, None);
+    network.sign_transaction(
+        network
+            .begin_payment(fund_index)
+            .add_output(output.unwrap()),
+    )
+}
+
 /// The snapshot has 1.2 MB of incompressible datums, which take two minutes of the link.
 #[test]
 fn snapshot_of_large_outputs_is_not_abandoned_while_it_fills_the_link() {
@@ -484,17 +497,7 @@ fn snapshot_of_large_outputs_is_not_abandoned_while_it_fills_the_link() {
         genesis.consensus.confirmation_depth = 1;
     });
     let network = harness.network.clone();
-    let payments = Vec::from_iter((0..1_500).map(|fund_index: usize| {
-        let hashes = (0..25).map(|index| Hash32::digest(&codec::encode(&(fund_index, index))));
-        let datum = codec::encode(&Vec::from_iter(hashes));
-        let (value, datum) = (Value::from_coin(5_000_000), Some(Datum::Inline(&datum)));
-        let output = Output::with_attachments(&network.wallet_address, &value, datum, None);
-        network.sign_transaction(
-            network
-                .begin_payment(fund_index)
-                .add_output(output.unwrap()),
-        )
-    }));
+    let payments = Vec::from_iter((0..1_500).map(|index| create_datum_payment(&network, index)));
     let bundles = payments
         .chunks(10)
         .map(|chunk| network.create_bundle(0, chunk));

@@ -58,8 +58,8 @@ pub(in crate::sync) struct HeaderVerifier {
     hashes: Arc<BTreeMap<u64, Hash32>>,
     /// The sets that only certificates prove.
     unattested_indexes: RangeInclusive<u64>,
-    /// Whether each of those needs a header that names it. Otherwise none must be outvoted.
-    requires_attestations: bool,
+    /// Whether no header has named one of those, which only a recent anchor permits.
+    pub lacks_attestation: bool,
     /// The epoch of the confirmed block, which has no proof in the store.
     base_context: Arc<EpochContext>,
     /// The epoch of the last header.
@@ -74,14 +74,13 @@ impl HeaderVerifier {
         config: Arc<ChainConfig>,
         hashes: BTreeMap<u64, Hash32>,
         anchor_index: u64,
-        requires_attestations: bool,
         [base_context, context]: [Arc<EpochContext>; 2],
     ) -> Self {
         Self {
             config,
             hashes: Arc::new(hashes),
             unattested_indexes: anchor_index + 2..=context.snapshot_index,
-            requires_attestations,
+            lacks_attestation: false,
             base_context,
             context,
             attestation_counts: (0, 0),
@@ -89,7 +88,7 @@ impl HeaderVerifier {
     }
 
     /// Fails unless the headers so far cover every epoch after the anchor's.
-    pub fn finish(&self) -> Result<(), LinkError> {
+    pub fn finish(&mut self) -> Result<(), LinkError> {
         match self.context.snapshot_index {
             index if index >= *self.unattested_indexes.start() => Err(LinkError::InvalidChain(
                 format!("no header precedes stake snapshot {index}"),
@@ -141,11 +140,14 @@ impl HeaderVerifier {
         })
     }
 
-    fn check_attestations(&self) -> Result<(), LinkError> {
+    fn check_attestations(&mut self) -> Result<(), LinkError> {
         let (index, epoch) = (self.context.snapshot_index + 1, self.context.epoch);
         match self.attestation_counts {
             _ if !self.unattested_indexes.contains(&index) => Ok(()),
-            (0, 0) if !self.requires_attestations => Ok(()),
+            (0, 0) => {
+                self.lacks_attestation = true;
+                Ok(())
+            }
             (matching, other) if matching > other => Ok(()),
             // Faulty pools may have forged most blocks of that epoch, so this proves no peer faulty.
             (matching, other) => Err(LinkError::Unverifiable(format!(

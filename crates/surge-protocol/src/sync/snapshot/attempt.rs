@@ -181,6 +181,14 @@ impl Attempt {
         if !linking.advance_download(effects, chain)? {
             return Ok(None);
         }
+        let LinkVerifier {
+            last_link,
+            header_verifier,
+        } = &linking.download.verifier;
+        if let Some(verifier) = header_verifier {
+            (committees.check_ages(effects.now, snapshot.slot, &last_link.header, verifier))
+                .map_err(Failure::Abandoned)?;
+        }
         let view = chain.view();
         if !view.unconfirmed.is_empty() {
             self.proved_ancestor = Some(linking.find_executed_ancestor(chain, finality));
@@ -219,9 +227,14 @@ impl Attempt {
         last_link: BlockLink,
     ) -> Result<Linking, Failure> {
         let confirmed = &chain.view().confirmed;
-        let header_verifier = match self.certificate {
-            Some(_) => (committees.create_header_verifier(effects.now, confirmed, snapshot))
-                .map_err(Failure::Invalid)?,
+        let header_verifier = match &self.certificate {
+            Some(certificate) => (committees.create_header_verifier(
+                effects.now,
+                confirmed,
+                snapshot,
+                &certificate.link,
+            ))
+            .map_err(Failure::Invalid)?,
             None => None,
         };
         let max_link_count = effects.limits.base.count_link_bytes(MAX_LINK_TIME) / LINK_BYTES;
@@ -277,12 +290,12 @@ impl Linking {
     fn advance_download(&mut self, effects: &mut Effects, chain: &Chain) -> Result<bool, Failure> {
         let download = &mut self.download;
         download.handle_tick(effects, chain);
-        let verifier =
-            (download.verifier.header_verifier.as_ref()).filter(|_| download.is_complete());
+        let is_complete = download.is_complete();
+        let verifier = (download.verifier.header_verifier.as_mut()).filter(|_| is_complete);
         match (download.error.take()).or_else(|| verifier?.finish().err()) {
             Some(LinkError::InvalidChain(reason)) => return Err(Failure::Invalid(reason)),
             Some(error) => return Err(Failure::Abandoned(error.to_string())),
-            None if !download.is_complete() => return Ok(false),
+            None if !is_complete => return Ok(false),
             None => {}
         }
         let mut expected = chain
