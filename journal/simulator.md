@@ -86,6 +86,8 @@ On 300 nodes of the realistic surge, the threads spent 92% of the wall time insi
 Side by side on a saturated host, the run took 167 core-seconds instead of 189, with the same `transactions.csv`. The changes were timed only together.
 That is a factor of 1.14, not 2. No other function has 2% by itself: the rest is what each node does per bundle, so halving it needs fewer bundles or a shared model of the pool.
 
+A fourth profile, of 600 nodes during a surge, was as flat: page faults 4.8%, copies 4.0%, allocation 3.6%, and no other function above 2.5%. We changed nothing.
+
 ## Calibration
 
 The gaps between blocks dominate a short run's latency, so two runs with different leaders cannot be
