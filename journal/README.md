@@ -99,7 +99,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 
 | Entry | Decision | Status |
 |---|---|---|
-| [cpu-per-transaction](cpu-per-transaction.md) | Batched wakeups and a cache of decompressed keys reduce the CPU time per transaction. | Current |
+| [cpu-per-transaction](cpu-per-transaction.md) | Batched wakeups, signatures and lookups reduce the CPU time per transaction, and helper threads shorten a large EB. | Current |
 | [cpu-shortage](cpu-shortage.md) | A node that is short of CPU time paces verification, and tells its peers. | Current |
 | [job-scheduling](job-scheduling.md) | The state machine schedules its own jobs, with priority inheritance. | Current |
 | [memory](memory.md) | Compact differences and parsed transactions reduce the peak memory of a gateway. | Current |

@@ -149,6 +149,28 @@ mod tests {
     use crate::testing::create_state;
 
     #[test]
+    fn a_reader_sees_the_net_effect_of_the_changes_since_the_last_one() {
+        let (state, network, _directory) = create_state();
+        let view = state.get_view();
+        let [first, second, third] = [0, 1, 2].map(|index| network.create_payment(index));
+        let apply_change = |admitted: &[Option<&Arc<VerifiedTransaction>>]| {
+            let admitted = admitted.iter().map(|transaction| transaction.cloned());
+            let change =
+                PendingChange::from_admitted(view.chain.clone(), view.branch.clone(), admitted);
+            state.pending.apply_change(change);
+        };
+        let list_presence = || {
+            let view = state.pending.read_view();
+            [&first, &second, &third].map(|payment| view.get_transaction(payment.id()).is_some())
+        };
+        apply_change(&[Some(&first)]);
+        assert_eq!(list_presence(), [true, false, false]);
+        apply_change(&[Some(&first), Some(&second), Some(&third)]);
+        apply_change(&[None, None]);
+        assert_eq!(list_presence(), [false, false, true]);
+    }
+
+    #[test]
     fn a_running_query_delays_no_later_one_and_keeps_its_view() {
         let (state, network, _directory) = create_state();
         let (chain, payment) = (state.get_view().chain, network.create_payment(0));
