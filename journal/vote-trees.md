@@ -66,6 +66,23 @@ In the last row a certificate arrives 0.99 s after its slot, and 1.18 s under at
 
 What remains without faults is mostly distance. Votes are cast over 100 ms, and two regions hold barely 75% of stake, so a few late votes make the quorum wait for the third.
 
+### On 600 processes
+
+Two runs at about 1,850 tx/s, between which much else changed. The attack has all seven Byzantine behaviours. Rates are those of the median honest node over 10 s.
+
+| | One tree | Three trees |
+|---|---:|---:|
+| No faults: median vote to median certificate | 381 ms | 398 ms |
+| Attack: a certificate's age | 5.4 s | 2.7 s |
+| Attack: confirmation | One block in 80 s | Continues |
+| Attack: votes received per certificate | 319 | 94 |
+| Attack: vote bytes per certificate, with the attackers' own spam | 36 kB | 16 kB, against 3 kB without faults |
+| Attack: verifying votes | 0.033 cores | 0.054 cores, against 0.014 without faults |
+
+- **The simulated gain without faults did not appear.** Votes were cast over a longer time in the second run, with 90% cast 124 ms after the median instead of 76. We did not measure the rest, such as the vote's sync or the roots' queues.
+- **Under attack, the certificate waits for voters.** Half of the honest nodes had voted at 1.28 s and 90% at 1.65 s, but the quorum needs 94% of their stake, and 97% of them had voted when it arrived.
+  Early voters cannot tell that from withholding, so they take every step, and the bytes exceed twice the normal ones. A signed report of progress from a root could stop that.
+
 ## Checkpoint votes as evidence
 
 With 45% of the stake down, every node needs the votes themselves within the round. Nodes now poll from the start of a round that follows a failed one, while the trees gather
