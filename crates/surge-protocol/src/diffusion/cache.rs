@@ -15,7 +15,7 @@ use surge_consensus::{
 use surge_ledger::TransactionId;
 
 use super::{
-    MAX_CLOCK_SKEW, OriginHint, SERVICE_RETENTION, ShortId,
+    MAX_CLOCK_SKEW, SERVICE_RETENTION, ShortId,
     origins::{Origins, compute_charge},
 };
 use crate::Effects;
@@ -330,8 +330,8 @@ impl BundleCache {
         }
     }
 
-    /// Iterates over the bundles that no EB references, newest first. It omits the skipped ones of
-    /// origins that were paced, which would otherwise spread with every new connection until they expire.
+    /// Iterates over the bundles that no EB references, newest first. It omits those of origins that
+    /// are paced or were at their skip, which would otherwise spread with every new connection until they expire.
     pub fn iter_unreferenced_bundles(&self) -> impl Iterator<Item = &Bundle> {
         let entries = self
             .evictions
@@ -342,6 +342,7 @@ impl BundleCache {
         entries
             .filter(|entry| entry.is_unreferenced && !entry.is_spam)
             .map(|entry| &entry.bundle.bundle)
+            .filter(|bundle| !self.origins.has_paced_origin(bundle))
     }
 
     pub fn count_bundles(&self) -> usize {
@@ -368,7 +369,7 @@ impl BundleCache {
             let unpaid_charge = wasted_charge * i64::from(!entry.is_prepaid);
             origins.add_debt(bundle, unpaid_charge);
             entry.wasted_charge = Some(unpaid_charge);
-            entry.is_spam = origins.is_paced(OriginHint::new(bundle.origin(), origins.salt()));
+            entry.is_spam = origins.has_paced_origin(bundle);
         }
     }
 }

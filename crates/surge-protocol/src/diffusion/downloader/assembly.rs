@@ -11,7 +11,7 @@ use surge_consensus::{
 use surge_ledger::Slot;
 
 use super::{Downloader, sources::Sources, write_sets::WriteSetDownload};
-use crate::diffusion::{DiffusionEvent, DiffusionJobResult, EbStatus, OriginHint};
+use crate::diffusion::{DiffusionEvent, DiffusionJobResult, EbStatus};
 use crate::{Effects, Job, JobPriority, Object, ObjectKey, Priority, cost, store::restore_bundle};
 
 type BundleSizes = IndexMap<BundleHash, u32, RandomState>;
@@ -211,8 +211,7 @@ impl Downloader {
             self.speculation_allowance
                 .record_other_bundle(effects.now, size.into());
         }
-        let origins = &self.cache.origins;
-        let is_paced = origins.is_paced(OriginHint::new(verified.bundle.origin(), origins.salt()));
+        let is_paced = self.cache.origins.has_paced_origin(&verified.bundle);
         for eb in waiting_ebs {
             // The bundles of a speculative EB stay charged to their origins.
             let is_speculative = self.is_speculative(effects, &eb);

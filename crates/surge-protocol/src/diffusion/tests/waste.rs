@@ -203,15 +203,39 @@ fn requested_bundle_of_a_paced_pool_is_charged_although_its_allowance_is_gone() 
 }
 
 #[test]
-fn new_peer_is_not_offered_the_skipped_bundles_of_a_paced_pool() {
+fn new_peer_is_not_offered_spam_whose_debt_is_repaid() {
     let mut network = create_network();
     network.nodes.push(network.create_node(2));
-    publish_bundle(&mut network, 0);
+    let skipped = publish_bundle(&mut network, 0);
     let later = publish_bundle(&mut network, 1);
     assert_eq!(certify_bundles(&mut network, vec![later.clone()]), 1);
+    get_origins(&mut network).add_debt(&skipped.bundle, -1_000_000);
     network.connect_nodes(1, 2);
     network.run_for_ms(1_000);
     assert_eq!(network.nodes[2].list_bundles(), [later.bundle.hash()]);
+}
+
+#[test]
+fn new_peer_is_offered_no_bundle_of_a_paced_pool() {
+    let mut network = create_network();
+    network.nodes.push(network.create_node(2));
+    let [spam, regular] = [0, 1].map(|pool_index| publish_bundle(&mut network, pool_index));
+    get_origins(&mut network).add_debt(&spam.bundle, 1_000_000_000);
+    network.connect_nodes(1, 2);
+    network.run_for_ms(1_000);
+    assert_eq!(network.nodes[2].list_bundles(), [regular.bundle.hash()]);
+}
+
+#[test]
+fn unusable_data_replaces_a_paced_pool_sooner() {
+    for is_paced in [false, true] {
+        let mut network = create_network();
+        let node = &mut network.nodes[1];
+        let mesh = &mut node.diffusion.scheduler.mesh;
+        mesh[0].is_pacing_announced = is_paced;
+        mesh.record_waste(node.effects.now, 0, LINK_BYTES_PER_S);
+        assert_eq!(mesh.poll_slow_peer().is_some(), is_paced);
+    }
 }
 
 #[test]
