@@ -20,6 +20,7 @@ impl Diffusion {
     pub fn record_message(&mut self, now: Timestamp, message: &Message) {
         let bytes = message.count_control_bytes().min(MAX_CONTROL_CHARGE_BYTES);
         self.scheduler.downlink.take(now, bytes);
+        self.downloader.cache.origins.record_overhead(bytes);
     }
 
     pub fn handle_message(&mut self, effects: &mut Effects, id: PeerId, message: DiffusionMessage) {

@@ -12,6 +12,10 @@ use crate::{Effects, Job, JobId, PeerId, Priority};
 /// references it, because its slot determines how long the store keeps it.
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
 
+/// An older bundle of a paced origin is relayed only if an EB references it. It would otherwise take
+/// that origin's share of the spare link at every node until it expires.
+const MAX_PACED_RELAY_AGE: Duration = Duration::from_secs(8);
+
 /// A bundle whose verification job is queued or running.
 #[derive(Debug)]
 pub(super) struct Verification {
@@ -151,7 +155,12 @@ impl Diffusion {
             self.counters.fresh_bundle_age_ms += age.as_millis() as u64;
             let (mesh, cache) = (&mut self.scheduler.mesh, &self.downloader.cache);
             let source = source.and_then(|id| mesh.find_peer(id));
-            (self.gossip).relay_bundle(effects, mesh, cache, bundle, holders, source);
+            let is_old_spam = age > MAX_PACED_RELAY_AGE
+                && cache.origins.has_paced_origin(bundle)
+                && !self.downloader.is_bundle_missing(hash);
+            if !is_old_spam {
+                (self.gossip).relay_bundle(effects, mesh, cache, bundle, holders, source);
+            }
         }
         self.accept_bundle(effects, verified);
     }

@@ -257,3 +257,34 @@ fn pool_stops_sealing_while_most_of_its_dialed_peers_pace_it() {
     assert!(add_debt(2, 1_000_000_000));
     assert!(!add_debt(1, -1_000_000_000));
 }
+
+#[test]
+fn old_bundle_of_a_paced_pool_is_not_relayed() {
+    for (age_ms, expected_count) in [(1_000, 1), (9_000, 0)] {
+        let mut network = create_network();
+        network.nodes.push(network.create_node(2));
+        network.connect_nodes(1, 2);
+        let spam = network.create_bundle(0, 30);
+        get_origins(&mut network).add_debt(&spam.bundle, 1_000_000_000);
+        network.run_for_ms(age_ms);
+        network.nodes[0].publish_bundle(spam);
+        network.run_for_ms(1_000);
+        assert_eq!(network.nodes[1].list_bundles().len(), 1);
+        assert_eq!(network.nodes[2].list_bundles().len(), expected_count);
+    }
+}
+
+#[test]
+fn wasted_bytes_leave_less_spare_link_to_repay_a_debt() {
+    for (wasted_bytes, expected_count) in [(0, 0), (100_000, 1)] {
+        let mut network = create_network();
+        let spam = network.create_bundle(0, 1);
+        get_origins(&mut network).add_debt(&spam.bundle, 400_000);
+        for _ in 0..10 {
+            network.nodes[1].diffusion.scheduler.mesh.wasted_bytes += wasted_bytes;
+            network.run_for_ms(100);
+        }
+        let paced_count = get_origins(&mut network).count_paced_origins();
+        assert_eq!(paced_count, expected_count);
+    }
+}
