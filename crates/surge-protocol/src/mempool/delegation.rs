@@ -185,9 +185,13 @@ impl Mempool {
     /// Returns whether bundles spread and are certified without queueing.
     pub(super) fn is_network_clear(&self) -> bool {
         let lane = &self.flow.lane;
-        !lane.has_backlog()
-            && !lane.slow_quorum.is_quorum_slow()
-            && lane.load.download_backlog_bytes < lane.limits().release_bytes_per_s / 2
+        !lane.has_backlog() && !lane.slow_quorum.is_quorum_slow() && !self.has_download_backlog()
+    }
+
+    /// Returns whether half a second of bundles waits for the links.
+    pub(super) fn has_download_backlog(&self) -> bool {
+        let lane = &self.flow.lane;
+        lane.load.download_backlog_bytes >= lane.limits().release_bytes_per_s / 2
     }
 
     /// Returns whether a new transaction or the node's turn must not wait for the next service
@@ -208,7 +212,9 @@ impl Mempool {
         }
         let interval = self.get_seal_interval(effects);
         let peers = (self.delegator.peers.iter()).filter(|(peer, state)| {
-            self.views.find_pool(&state.identity).is_some()
+            // No peer is regular while this node takes no part in pushes, and its bundles would be late.
+            state.is_regular_origin
+                && self.views.find_pool(&state.identity).is_some()
                 && effects.get_peer_version(**peer) >= WireVersion::V6
         });
         let peers = Vec::from_iter(peers.map(|(peer, _)| *peer));

@@ -163,7 +163,7 @@ impl Mempool {
     pub(super) fn get_seal_interval(&self, effects: &Effects) -> Duration {
         let limits = &effects.limits.mempool;
         let pool_count = self.views.get_context().committee.seats().len();
-        self.traffic.get_seal_interval(limits, pool_count)
+        (self.traffic).get_seal_interval(limits, pool_count, self.has_download_backlog())
             * self.traffic.is_link_busy(limits).into()
     }
 

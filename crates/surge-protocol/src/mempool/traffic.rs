@@ -14,6 +14,8 @@ const BUNDLE_COST_BYTES: u64 = 220;
 /// Least seal interval, per square root of the pool count. Each bundle costs every node CPU time, and
 /// this permits about 120 a second with 60 pools and 350 with 600.
 const MIN_SEAL_INTERVAL: Duration = Duration::from_millis(70);
+/// With fewer pools, bundles are so large that a backlog would gain few bytes by rarer ones.
+const MIN_BACKLOG_POOL_COUNT: usize = 100;
 
 /// The bytes of the last [`RATE_PERIOD`].
 #[derive(Debug, Default)]
@@ -76,10 +78,22 @@ impl TrafficMeter {
     /// Returns the time between two partial bundles. If all pools seal at that period, their bundles
     /// use half of the capacity that the load leaves, or 3% of the whole. A period above
     /// [`RATE_PERIOD`] would hide the load that it depends on.
-    pub fn get_seal_interval(&self, limits: &MempoolLimits, pool_count: usize) -> Duration {
+    ///
+    /// If the node `has_backlog` of downloads, the links are full whatever the arrivals indicate.
+    pub fn get_seal_interval(
+        &self,
+        limits: &MempoolLimits,
+        pool_count: usize,
+        has_backlog: bool,
+    ) -> Duration {
         let capacity = limits.release_bytes_per_s;
+        let has_backlog = has_backlog && pool_count >= MIN_BACKLOG_POOL_COUNT;
         let spare_bytes_per_s = capacity
-            .saturating_sub(self.arrivals.get_rate())
+            .saturating_sub(
+                self.arrivals
+                    .get_rate()
+                    .max(capacity * u64::from(has_backlog)),
+            )
             .max(capacity.div_ceil(16));
         let cost_bytes = BUNDLE_COST_BYTES * pool_count as u64;
         Duration::from_millis(2_000 * cost_bytes / spare_bytes_per_s)

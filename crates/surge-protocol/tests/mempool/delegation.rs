@@ -238,3 +238,21 @@ fn a_node_with_a_backlog_neither_delegates_nor_announces_turns() {
     assert!(!has_announced_turn(&node));
     assert_eq!(node.get_sealed_ids(), [payment.id()]);
 }
+
+#[test]
+fn a_backlog_of_downloads_makes_partial_bundles_rarer() {
+    let mut node = create_node();
+    node.load.download_backlog_bytes = 2_000_000;
+    advance_steps(&mut node, TURN_STEP_COUNT);
+    for index in 0..50 {
+        node.receive_transactions(&create_payments(
+            &NETWORK,
+            2_000 + 20 * index..2_020 + 20 * index,
+        ));
+        node.submit_transaction(&NETWORK.create_payment(index))
+            .unwrap();
+        node.advance_step();
+    }
+    // One every 1.8 s instead of every 1.1 s.
+    assert_eq!(node.sealed.len(), 3);
+}

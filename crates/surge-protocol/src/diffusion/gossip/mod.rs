@@ -96,8 +96,11 @@ impl BundleGossip {
         source: Option<PeerIndex>,
     ) {
         let has_tree = (self.subscribers).admit_bundle(effects.now, &cache.origins, bundle);
+        let origin = OriginHint::new(bundle.origin(), cache.origins.salt());
+        if has_tree {
+            (self.subscriptions).record_delivery(effects.now, origin, holders);
+        }
         if !has_tree || source.is_some() {
-            let origin = OriginHint::new(bundle.origin(), cache.origins.salt());
             (self.subscriptions).set_source(effects, mesh, origin, source.filter(|_| has_tree));
         }
         if self.is_gateway {

@@ -24,6 +24,13 @@ const SWITCH_DIVISOR: u32 = 4;
 const MAX_DEFERRED_OFFER_COUNT: usize = 1_024;
 /// Time after an overload until the node subscribes again.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(2);
+/// A late push can cross the request that replaces it. So the node also suspends its subscriptions, for
+/// this long, if sources have missed more than this fraction of about this many recent bundles.
+const MISS_SUSPENSION_DURATION: Duration = Duration::from_secs(5);
+const MAX_MISS_FRACTION: f64 = 0.125;
+const MISS_WINDOW_BUNDLE_COUNT: f64 = 128.0;
+/// With fewer sources, one faulty origin could reach that fraction.
+const MIN_MISS_SOURCE_COUNT: usize = 16;
 
 /// An offered bundle that the source of its origin is expected to push.
 #[derive(Debug)]
@@ -39,6 +46,7 @@ pub(in crate::diffusion) struct Subscriptions {
     deferred_counts: [usize; MAX_PEERS],
     unsent_changes: BTreeMap<PeerIndex, SubscriptionChange>,
     suspended_until: Timestamp,
+    miss_fraction: f64,
     pub late_push_count: u64,
     /// Times that the node has removed all its sources.
     pub suspension_count: u64,
@@ -52,6 +60,7 @@ impl Subscriptions {
             deferred_counts: [0; MAX_PEERS],
             unsent_changes: BTreeMap::new(),
             suspended_until: Timestamp::default(),
+            miss_fraction: 0.0,
             late_push_count: 0,
             suspension_count: 0,
         }
@@ -145,6 +154,19 @@ impl Subscriptions {
         )
     }
 
+    /// Records that a new bundle of `origin` has arrived, which `holders` had offered or sent.
+    pub fn record_delivery(&mut self, now: Timestamp, origin: OriginHint, holders: PeerSet) {
+        let Some(source) = self.get_source(origin) else {
+            return;
+        };
+        let sample = f64::from(!holders.contains(source));
+        self.miss_fraction += (sample - self.miss_fraction) / MISS_WINDOW_BUNDLE_COUNT;
+        if self.miss_fraction > MAX_MISS_FRACTION && self.sources.len() >= MIN_MISS_SOURCE_COUNT {
+            self.suspend_pushes(now);
+            self.suspended_until = now + MISS_SUSPENSION_DURATION;
+        }
+    }
+
     /// Makes `peer` the source of `origin`. It has none if `peer` is `None` or cannot push.
     pub fn set_source(
         &mut self,
@@ -175,7 +197,8 @@ impl Subscriptions {
     /// Removes all sources for [`SUSPENSION_DURATION`], so that the node paces and orders its downloads.
     pub fn suspend_pushes(&mut self, now: Timestamp) {
         self.suspension_count += u64::from(!self.sources.is_empty());
-        self.suspended_until = now + SUSPENSION_DURATION;
+        self.suspended_until = self.suspended_until.max(now + SUSPENSION_DURATION);
+        self.miss_fraction = 0.0;
         for (origin, peer) in mem::take(&mut self.sources) {
             self.queue_removal(peer, origin);
         }
