@@ -438,7 +438,9 @@ impl Mempool {
                 load.job_wait + selection_cost.mul_f64(effects.jobs.get_slowdown() - 1.0);
             (effects.jobs).update_shortage(effects.now, job_wait, lane::MAX_OUTAGE);
             let is_slow = effects.jobs.is_cpu_scarce() || job_wait > 2 * lane::TARGET_WAIT;
-            (lane.slow_quorum).update_verdict(effects, &self.views.get_context().stake, is_slow);
+            let own_pool = self.views.find_pool(&self.bundler.get_origin());
+            let own_state = (is_slow, own_pool.map_or(0, |pool| pool.stake));
+            (lane.slow_quorum).update_verdict(effects, &self.views.get_context().stake, own_state);
             lane.backlog = self.pool.measure_backlog(
                 effects.now,
                 &self.parameters.ledger,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::{
     fees::{FeeHistogram, FeeLevel},
-    lane::{LaneMonitor, MAX_WAIT},
+    lane::{LaneMonitor, LaneState, MAX_WAIT},
     local::Rank,
 };
 
@@ -29,6 +29,8 @@ pub(super) struct OverloadControl {
     floor_surplus: f64,
     /// The time until the overload ends, unless a refusal prolongs it.
     remaining_time: Duration,
+    /// The time for which the overload has lasted although the lane has no price.
+    time_alone: Duration,
 }
 
 impl OverloadControl {
@@ -52,6 +54,7 @@ impl OverloadControl {
         interval: Duration,
         wait: Duration,
         drain_rate: f64,
+        has_price: bool,
     ) {
         let delay = lane.limits().certification_delay;
         let period = delay / 2;
@@ -67,7 +70,11 @@ impl OverloadControl {
             + (target_wait.as_secs_f64() - wait.min(MAX_BURST_WAIT).as_secs_f64())
                 / SETTLING_TIME.as_secs_f64();
         let max_bytes = max_load * drain_rate * period.as_secs_f64();
-        let is_idle = wait < delay / 2 && lane.has_spare_capacity();
+        let is_alone = self.is_overloaded() && !has_price && lane.state() == LaneState::Working;
+        self.time_alone = (self.time_alone + interval) * u32::from(is_alone);
+        // A share follows what the node admits, so an overload of this node alone would never end.
+        let is_idle = wait < delay / 2 && lane.has_spare_capacity()
+            || self.time_alone > MAX_WAIT && wait < MAX_WAIT;
         let has_excess = total_bytes > max_bytes && !is_idle;
         self.remaining_time = match wait >= max_wait
             || self.is_overloaded() && self.get_floor() > FeeLevel::default()
@@ -86,5 +93,41 @@ impl OverloadControl {
             let unused_fraction = 1.0 - total_bytes / max_bytes;
             self.floor_surplus *= 1.0 - unused_fraction * interval.div_duration_f64(period);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surge_consensus::{ChainRule, testing::TestNetwork};
+
+    use super::*;
+    use crate::testing::create_effects;
+
+    #[test]
+    fn an_overload_of_one_node_ends_although_certificates_are_slow() {
+        let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+        let effects = create_effects(&network.config, network.config.start_time, [0; 32]);
+        let lane = LaneMonitor::new(effects.now, effects.limits.mempool);
+        let interval = Duration::from_millis(100);
+        let is_overloaded = [true, false].map(|has_price| {
+            // Like a share, the rate follows the admissions.
+            let (mut control, mut drain_rate) = (OverloadControl::default(), 500.0);
+            for step in 0..900 {
+                let level = FeeLevel::from_surplus(16 * (step % 10));
+                let size = 500 * u64::from(level >= control.get_floor());
+                control.record_admission(
+                    Rank {
+                        level,
+                        ..Rank::default()
+                    },
+                    size,
+                );
+                drain_rate += (10.0 * size as f64 - drain_rate).min(drain_rate) / 80.0;
+                let wait = Duration::from_secs(if step == 20 { 40 } else { 16 });
+                control.update_floor(&lane, interval, wait, drain_rate, has_price);
+            }
+            control.is_overloaded()
+        });
+        assert_eq!(is_overloaded, [true, false]);
     }
 }

@@ -70,7 +70,7 @@ impl SlowQuorumDetector {
         }
     }
 
-    /// Returns whether this node, or about a quarter of all stake, is short of CPU time.
+    /// Returns whether about a quarter of all stake, or this large pool, is short of CPU time.
     pub fn is_quorum_slow(&self) -> bool {
         self.is_quorum_slow
     }
@@ -84,7 +84,7 @@ impl SlowQuorumDetector {
         &mut self,
         effects: &mut Effects,
         stake: &StakeDistribution,
-        is_slow: bool,
+        (is_slow, own_stake): (bool, Coin),
     ) {
         let has_slow_stake = self.sum_slow_stake(stake) > stake.total_stake() / 4;
         self.slow_stake_start_time =
@@ -92,13 +92,15 @@ impl SlowQuorumDetector {
         let sample_count = self.count_dialed_peers(|_| true);
         let slow_count = self.count_dialed_peers(|report| report.is_slow) + usize::from(is_slow);
         let witness_count = self.count_dialed_peers(|report| report.has_slow_peers);
-        self.is_quorum_slow = is_slow
+        let has_slow_peers = 4 * slow_count > sample_count + 1;
+        // A quorum does not need one small pool.
+        self.is_quorum_slow = is_slow && (has_slow_peers || own_stake > stake.total_stake() / 20)
             || witness_count >= sample_count.div_ceil(2).max(2)
             // Admission bridges a shorter shortage of those pools, as it would their outage.
             || (self.slow_stake_start_time).is_some_and(|time| time + MAX_OUTAGE <= effects.now);
         let report = CpuReport {
             is_slow,
-            has_slow_peers: 4 * slow_count > sample_count + 1,
+            has_slow_peers,
         };
         if std::mem::replace(&mut self.own_report, report) != report {
             for peer in self.peers.keys() {
@@ -133,6 +135,24 @@ mod tests {
     use crate::testing::{create_effects, create_peer_info};
 
     #[test]
+    fn a_small_slow_pool_with_fast_peers_does_not_take_the_quorum_for_slow() {
+        let network = TestNetwork::new(ChainRule::Pipelined, &[1_000; 8]);
+        let mut effects = create_effects(&network.config, network.config.start_time, [0; 32]);
+        let stake = &network.genesis_block.praos.context().stake;
+        let mut detector = SlowQuorumDetector::default();
+        for (peer, pool) in (0..).zip(&network.pools) {
+            let info = create_peer_info(pool.keys.node_key.public_key(), true, Duration::ZERO);
+            detector.add_peer(&mut effects, PeerId(peer), &info);
+        }
+        detector.update_peer_stakes(|_| true);
+        let verdicts = [100, 10].map(|divisor| {
+            detector.update_verdict(&mut effects, stake, (true, stake.total_stake() / divisor));
+            detector.is_quorum_slow()
+        });
+        assert_eq!(verdicts, [false, true]);
+    }
+
+    #[test]
     fn inbound_pools_make_the_quorum_slow_only_with_over_a_quarter_of_the_stake() {
         let network = TestNetwork::new(ChainRule::Pipelined, &[1_000; 4]);
         let mut effects = create_effects(&network.config, network.config.start_time, [0; 32]);
@@ -152,7 +172,7 @@ mod tests {
             );
             for (delay, expected) in [(Duration::ZERO, false), (MAX_OUTAGE, expected)] {
                 effects.now += delay;
-                detector.update_verdict(&mut effects, stake, false);
+                detector.update_verdict(&mut effects, stake, (false, 0));
                 assert_eq!(detector.is_quorum_slow(), expected, "after peer {peer}");
             }
         }
