@@ -122,3 +122,7 @@ The limit without faults was 1.6 s. Milliseconds from the slot, for the median b
 ## The shorter lane and the new accounts
 
 **The question.** Since that run, bundles are pushed along trees, EBs survive a change of leader, votes take three trees, credit buys no spam, and admission learns nothing. Each was tuned alone in the simulator. Together, on 600 processes, do they reach 5 s, and does a Byzantine fifth still begin a collapse? The scenario is the first five minutes of the previous one, without the hidden bodies and with the attack from 130 to 230 s.
+
+## The gap's attacks, recovery and an outage
+
+**The question.** Does invariant 2 hold on 600 processes under each attack on the gap, by the corrected measure that counts lost slots? Do the refusals at starved machines and the slow recovery from a Byzantine fifth remain? And what does a minute without a quorum cost, when no collapse precedes it? The scenario is `scenarios/full-size/disturbances.toml`.
