@@ -178,7 +178,8 @@ fn honest_clients_keep_their_latency_while_a_fifth_of_the_stake_spams_and_sends_
     );
 }
 
-/// `scenarios/full-size/fifth-faulty.toml` at a fifth of its rates. The attackers earn credit first.
+/// `scenarios/full-size/fifth-faulty.toml` at two fifths of its rates. The attackers earn credit first.
+/// Their unrequested messages do not scale, and would leave a slower link no spare capacity.
 #[test]
 fn surge_survives_every_behavior_of_a_fifth_and_is_normal_20_s_later() {
     let network = "
@@ -187,13 +188,13 @@ fn surge_survives_every_behavior_of_a_fifth_and_is_normal_20_s_later() {
         delta_slots = 5
         confirmation_depth = 28
         min_gap_slots = 8
-        budget_rate_bytes_s = 200000
+        budget_rate_bytes_s = 400000
         [network]
         node_count = 10
-        link_mbit_s = 2
+        link_mbit_s = 4
         [load]
         trader_count = 100
-        phases = [{ duration_s = 95, tx_per_s = 22, size_bytes = 6000 }]
+        phases = [{ duration_s = 95, tx_per_s = 25, size_bytes = 12000 }]
         [[periods]]
         name = 'attack'
         start_s = 25
@@ -217,7 +218,7 @@ fn surge_survives_every_behavior_of_a_fifth_and_is_normal_20_s_later() {
     let run = Run::new(&format!("{network}{}", faults.concat()));
     run.assert_counted("faulty_actions_total", Some("spam_bundle"));
     assert_eq!(run.report.load.refused_count, 0);
-    for (figures, max_p99_s) in run.report.periods.iter().zip([18.0, 8.0]) {
+    for (figures, max_p99_s) in run.report.periods.iter().zip([12.0, 8.0]) {
         let (name, p99_s) = (&figures.period.name, figures.latency_s.p99.unwrap());
         assert!(p99_s <= max_p99_s, "p99 of period {name} is {p99_s} s");
     }
