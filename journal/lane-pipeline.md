@@ -87,3 +87,5 @@ The wait for a block is modelled. The other columns have the final code.
   Selecting only bundles that have spread would therefore gain nothing, and was not measured.
 - **With the exchange's load, about one handover in four loses its last EB.** None is lost without that load, so the likely cause is an urgent transaction in the body that conflicts with an EB in flight.
 - **A leader that lags commits only what it has validated**, and announces nothing. Committing the rest blindly could make an honest body void.
+- **The shorter wait hurts the clients of a node that is short of CPU.** With a tenth of the stake at 0.4 cores (40 nodes, 2,000 tx/s), the overall p99 went from 6.4 s to 13.8 s, whatever the follow-up interval.
+  Such a node took its own late validation for a slow quorum, measured a third of the true capacity, and throttled its release.
