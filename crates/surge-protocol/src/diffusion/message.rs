@@ -28,7 +28,7 @@ pub enum DiffusionMessage {
         offers: Vec<BundleOffer>,
         #[n(2)]
         requests: Vec<ShortId>,
-        /// Set when that changes: whether the sender needs its downlink to catch up, and must not be
+        /// Set when that changes: whether the sender needs its downlink to catch up, or has a full one, and must not be
         /// pushed bundles. Earlier releases skip this field.
         #[n(3)]
         is_catching_up: Option<bool>,

@@ -57,6 +57,8 @@ impl Diffusion {
             .finish_request(now, RequestKey::Bundle(id), peer, size);
         if let Some(request) = request {
             self.downloader.record_success(request);
+        } else {
+            self.gossip.record_push(now, &mut self.scheduler);
         }
         let is_useful = !self.verifications.contains_key(&hash)
             && (self.downloader.is_bundle_missing(hash)

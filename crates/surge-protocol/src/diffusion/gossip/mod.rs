@@ -8,7 +8,7 @@ mod subscriptions;
 
 use std::{mem, time::Duration};
 
-use surge_consensus::{Bundle, Timestamp};
+use surge_consensus::{Bundle, MAX_BUNDLE_BYTES, Timestamp};
 
 use self::{
     offers::OfferTable, publishing::Publisher, subscribers::Subscribers,
@@ -26,6 +26,15 @@ const GATEWAY_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// Share of the link, and its burst in seconds, for urgent bundles. It covers what ranking blocks carry.
 const URGENT_LINK_SHARE: (u64, u64) = (16, 1);
 
+/// Pushed bundles are refused once the downlink is overdrawn by one bundle and this much of its time. Requests pause
+/// at any overdraft, so only pushes can build such a queue, in which blocks wait too.
+const MAX_DOWNLINK_OVERDRAFT: Duration = Duration::from_millis(150);
+/// How long that refusal outlasts the overdraft.
+const PUSH_REFUSAL_DURATION: Duration = Duration::from_secs(2);
+/// How long it outlasts a lag behind the peers. A link that is slower than theirs would queue seconds
+/// of their next burst before a refusal took effect, and such bursts recur about every 20 s.
+const LAG_REFUSAL_DURATION: Duration = Duration::from_secs(30);
+
 #[derive(Debug)]
 pub(super) struct BundleGossip {
     pub offers: OfferTable,
@@ -38,6 +47,8 @@ pub(super) struct BundleGossip {
     pub is_gateway: bool,
     /// A node that catches up receives the effect of new bundles as write sets, and can use no other.
     pub is_catching_up: bool,
+    /// Until this time, peers are asked to offer their bundles instead of pushing them.
+    push_refusal_end: Timestamp,
 }
 
 impl BundleGossip {
@@ -50,6 +61,7 @@ impl BundleGossip {
             urgent_allowance: create_allowance(link_bytes_per_s, URGENT_LINK_SHARE),
             is_gateway: false,
             is_catching_up: false,
+            push_refusal_end: Timestamp::default(),
         }
     }
 
@@ -220,6 +232,24 @@ impl BundleGossip {
         }
     }
 
+    /// Refuses pushes if `downlink` cannot carry the bundle that has just been pushed.
+    pub fn record_push(&mut self, now: Timestamp, scheduler: &mut RequestScheduler) {
+        let max_debt_bytes =
+            scheduler.mesh.count_goodput_bytes(MAX_DOWNLINK_OVERDRAFT) + MAX_BUNDLE_BYTES as u64;
+        if scheduler.downlink.get_debt(now) > max_debt_bytes {
+            self.push_refusal_end = self.push_refusal_end.max(now + PUSH_REFUSAL_DURATION);
+        }
+    }
+
+    /// Refuses pushes, because this node lacks many bundles that most of its peers have.
+    pub fn record_lag(&mut self, now: Timestamp) {
+        self.push_refusal_end = now + LAG_REFUSAL_DURATION;
+    }
+
+    pub fn refuses_pushes(&self, now: Timestamp) -> bool {
+        self.is_catching_up || now < self.push_refusal_end
+    }
+
     /// Sends the coalesced requests, and the offers that are due.
     pub fn send_inventories(&mut self, effects: &mut Effects, mesh: &mut Mesh) {
         for index in mesh.members().iter() {
@@ -230,7 +260,7 @@ impl BundleGossip {
             if are_offers_due
                 || !peer.unsent_requests.is_empty()
                 || self.subscriptions.has_urgent_change(index)
-                || peer.is_catch_up_announced != self.is_catching_up
+                || peer.is_catch_up_announced != self.refuses_pushes(effects.now)
             {
                 self.send_inventory(effects, mesh, index);
             }
@@ -242,7 +272,8 @@ impl BundleGossip {
             mesh.get_uplink_queue_delay() + GATEWAY_QUEUE_DELAY * self.is_gateway.into();
         let peer = &mut mesh[index];
         peer.inventory_sent_at = effects.now;
-        let was_catching_up = mem::replace(&mut peer.is_catch_up_announced, self.is_catching_up);
+        let refuses_pushes = self.refuses_pushes(effects.now);
+        let refused_pushes = mem::replace(&mut peer.is_catch_up_announced, refuses_pushes);
         let request_count = peer
             .unsent_requests
             .len()
@@ -251,7 +282,7 @@ impl BundleGossip {
             queue_delay_ms: u16::try_from(queue_delay.as_millis()).unwrap_or(u16::MAX),
             offers: mem::take(&mut peer.unsent_offers),
             requests: Vec::from_iter(peer.unsent_requests.drain(..request_count)),
-            is_catching_up: (self.is_catching_up != was_catching_up).then_some(self.is_catching_up),
+            is_catching_up: (refuses_pushes != refused_pushes).then_some(refuses_pushes),
         };
         mesh.send_control(effects, index, message);
         if let Some(change) = self.subscriptions.take_change(index) {

@@ -332,3 +332,23 @@ fn peer_that_sends_highly_compressed_spam_is_reported() {
         [DiffusionEvent::SlowPeer(PeerId(1))]
     ));
 }
+
+#[test]
+fn node_is_offered_bundles_instead_while_pushes_overfill_its_downlink() {
+    let mut network = Network::new(2);
+    network.connect_nodes(0, 1);
+    network.run_for_ms(100);
+    let refuses_pushes =
+        |network: &Network| network.nodes[0].diffusion.scheduler.mesh[0].is_catching_up;
+    // Each has about 16 kB, and the link carries 160 kB in 150 ms.
+    for (bundle_count, expected) in [(4, false), (30, true)] {
+        for _ in 0..bundle_count {
+            let bundle = network.create_bundle(0, 32).bundle.clone();
+            network.nodes[1].receive_message(0, DiffusionMessage::Bundle(bundle));
+        }
+        network.run_for_ms(200);
+        assert_eq!(refuses_pushes(&network), expected, "{bundle_count} bundles");
+    }
+    network.run_for_ms(2_000);
+    assert!(!refuses_pushes(&network));
+}
