@@ -25,6 +25,7 @@ TIMING = {
     "slots_per_block": 11,
     "security_parameter": 7855,
     "checkpoint_round_ms": 2000,
+    "follow_up_interval_ms": 250,
 }
 
 
