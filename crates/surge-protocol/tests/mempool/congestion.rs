@@ -390,6 +390,12 @@ fn release_recovers_although_certificates_stay_slow() {
         }
         // At first, the quorum certifies a fifth of the capacity.
         let max_bytes = SLOW_BYTES_PER_S * if eb_index < 15 { 7 } else { 70 } / 5;
+        // The oldest bundles are about to expire, so the EB is selected just before its announcement.
+        let (slot, ..) = network.find_leader(node.chain.tip(), node.get_slot() + 1);
+        node.effects.now = node
+            .effects
+            .now
+            .max(network.config.get_slot_start(slot - 1));
         let data = node.select_endorser_block(max_bytes).unwrap();
         node.announce_endorser_block(&data);
         certified_counts.push(

@@ -18,7 +18,16 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |_| {});
+        Self::with_genesis(|_| {})
+    }
+
+    /// Under a gap, a block instead leaves new EBs to the handover.
+    fn without_gap() -> Self {
+        Self::with_genesis(|genesis| genesis.set_min_gap(surge_consensus::PRAOS_GAP_SLOTS))
+    }
+
+    fn with_genesis(edit_genesis: fn(&mut surge_consensus::Genesis)) -> Self {
+        let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], edit_genesis);
         let now = network.config.start_time;
         let view = ChainView {
             confirmed: network.genesis_block.clone(),
@@ -132,7 +141,7 @@ impl Fixture {
 
 #[test]
 fn block_waits_for_a_new_eb_until_the_timeout_and_only_while_the_lane_certifies() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::without_gap();
     let parent = fixture.announce_eb(None);
     let child = fixture.announce_eb(Some(parent));
     assert_eq!(fixture.plan_eb_tip(Duration::from_secs(1)), None);
@@ -188,7 +197,7 @@ fn block_that_waits_for_an_eb_carries_transactions_but_no_announcement() {
 
 #[test]
 fn block_bypasses_a_new_descendant_of_an_awaited_eb_until_it_has_the_manifest() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::without_gap();
     let certified = fixture.announce_eb(None);
     fixture.certify_eb(certified);
     let awaited = fixture.announce_eb(Some(certified));
@@ -222,7 +231,7 @@ fn quorum_is_lost_from_a_failed_vote_until_a_newer_certificate() {
 
 #[test]
 fn follow_ups_are_a_second_apart_while_certificates_need_polling() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::without_gap();
     for (certificate_age_ms, expected) in [(3_000, [false, true]), (1_300, [true, true])] {
         let id = fixture.announce_eb(None);
         fixture.effects.now += Duration::from_millis(certificate_age_ms);
