@@ -53,7 +53,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [mempool](mempool.md) | Each node releases bundles within a window that producers' selections acknowledge. | The window is superseded by [admission](admission.md) |
 | [recovery-and-price](recovery-and-price.md) | Release follows the lag of certificates, an outage is an explicit state, and prices follow from committed blocks. | Current |
 | [saturation](saturation.md) | A node refuses a load that exceeds the byte budget, although no link is congested. | Superseded by [congestion-control](congestion-control.md) |
-| [sealing](sealing.md) | A bundle waits for a denial of its claim only after a recent denial. | Current |
+| [sealing](sealing.md) | A bundle waits for a denial of its claim only after a recent denial, and a transaction goes to the peer that seals next. | Current |
 | [lane-pipeline](lane-pipeline.md) | Under a gap, the new producer continues its predecessor's EBs. A vote waits Δ, and a manifest follows its announcement's flood. | Current |
 | [urgent-path](urgent-path.md) | EBs leave the highest fees to bodies, which carry them also while their producer awaits an EB. | Current |
 | [selection](selection.md) | Only transactions that still wait after 3 s are examined, and are indexed by the output that they lack. | Current |
@@ -67,6 +67,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [catch-up](catch-up.md) | A returning node downloads the write set of each EB instead of its bundles. | Current |
 | [checkpoint-start](checkpoint-start.md) | A node follows certificates from committee to committee, and downloads a state that has each output's position. | Current |
 | [diffusion](diffusion.md) | Bundles are offered and requested by priority, so that each crosses a link once. | Current |
+| [push-trees](push-trees.md) | A bundle is pushed along a tree per origin, which offers repair. | Current |
 | [link-accounts](link-accounts.md) | Each pool has an account for its waste of links, whose income pays for new bundles first. | Current |
 | [peers](peers.md) | A node without a free slot still helps a joining one, and the sides of a partition reconnect. | Current |
 | [snapshots](snapshots.md) | After a long outage, a node downloads the difference between its UTxO set and that of a final block. | Current; its verification is superseded by [checkpoint-start](checkpoint-start.md) |

@@ -28,6 +28,33 @@ follows the time of sealing, and nothing is bundled again while it lags.
 Without the wait, the first second of a stream of duplicates is bundled more than once. `duplicates`, three
 copies of 1,800 tx/s on 40 nodes, still has 0.82 IP bytes per payload byte and a p99 of 13.1.
 
+## Delegation
+
+With a minimum gap, sealing became a sixth of the whole latency, so the hop was built after all.
+
+| Option, for 600 nodes | Calculated mean wait | Verdict |
+|---|---|---|
+| Every origin seals at once | 0 | 2,000 bundles a second of about 300 B of overhead each are half of the link |
+| 60 elected bundlers that seal every 250 ms | 0.12 s and a hop | A quarter of the nodes have none among 12 peers. It needs an election, and the accounts of origins would have to follow it |
+| A node invites its peers when it opens a bundle | 0.17 s | The invitation uses up a part of each window |
+| **Each pool announces its next seal, and an entry node takes the first** | The interval divided by 13, and a hop | No election, every pool stays an origin of similar size, and one peer sees a 13th of a node's transactions |
+
+Simulated sealing fell from 0.87 s to 0.25 s on 600 nodes, and from 0.60 s to 0.20 s on 200; [push-trees](push-trees.md#results) has the runs. 600 real processes had 0.28 s.
+We expected fewer bundles, because some turns are empty, but bundles out of turn made up for that. Turns are therefore a quarter further apart than the seal interval, and a
+transaction no longer waits for the 100 ms service interval. Together, and with other changes of the lane, those gave 0.27 s with 11% fewer bundles. The budget of 0.15 s
+would need about three times as many bundles, or a second hop.
+
+**Timeouts.** Without faults, 2 to 87 of 28,000 delegations timed out. With a fifth of 120 nodes Byzantine, 10% did, and each excluded its peer for ten minutes. A peer whose bundle was
+only late is now soon used again. That share then rose to 23% once nodes ended their subscriptions under attack, because the bundle came back through the backlog. Such a node now neither delegates nor announces turns.
+That cut the timeouts from 10,028 to 2,580, those of the faulty nodes included, and honest nodes' p99 from 7.8 s to 7.6 s, in one run each whose builds also differ elsewhere.
+
+**Full links.** With at least 100 pools, a node with a backlog of downloads seals as rarely as on a full link: every 3 s with 600. That saves a calculated 5% of the link, and is not measured.
+
+**Limits.** The peer does not claim a delegated transaction, so a faulty pool can have double spends bundled by several peers, within its allowance at each, as with forwarding.
+If producers skip the bundle, both nodes bundle the transaction again. A producer behind relays has no pool among its peers, and gains nothing.
+
+**False denials.** After a change of the claim tree's root, a repeated claim can meet its original. Its denial is now ignored. Its own gain is not measured.
+
 ## Ranking blocks
 
 Liquidations used to wait for an EB like everything else. They are now sealed at once, and EBs leave one body

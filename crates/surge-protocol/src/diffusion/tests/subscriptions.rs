@@ -183,3 +183,29 @@ fn a_peer_of_wire_version_5_is_not_awaited() {
     network.run_for_ms(2_000);
     assert_eq!([3, 4].map(|index| count_sources(&network, index)), [2, 1]);
 }
+
+#[test]
+fn a_node_whose_sources_miss_many_bundles_ends_its_subscriptions() {
+    const ORIGIN_COUNT: usize = 24;
+    let mut network = Network::with_stakes(4, &[1_000; ORIGIN_COUNT]);
+    (network.nodes.iter_mut()).for_each(|node| node.effects.readiness = Readiness::new([]));
+    let publish_round = |network: &mut Network| {
+        network.run_for_ms(200);
+        for pool_index in 0..ORIGIN_COUNT {
+            let bundle = network.create_bundle(pool_index, 1);
+            network.nodes[0].publish_bundle(bundle);
+        }
+        network.run_for_ms(1_500);
+    };
+    for (first, second) in [(0, 1), (0, 2), (1, 3)] {
+        network.connect_nodes(first, second);
+    }
+    publish_round(&mut network);
+    network.connect_nodes(2, 3);
+    publish_round(&mut network);
+    assert_eq!(count_sources(&network, 3), ORIGIN_COUNT);
+    network.nodes[1].filter_message = withhold_data;
+    publish_round(&mut network);
+    assert_eq!(count_sources(&network, 3), 0);
+    assert_eq!(network.nodes[3].list_bundles().len(), 3 * ORIGIN_COUNT);
+}
