@@ -17,8 +17,8 @@ from run import start_devnet
 DEVNET_OPTIONS = ["--epoch-length-slots=400", "--min-gap-slots=8"]
 RECIPIENT_COUNT = 400
 FEE = 1_000_000
-# A store deletes the data of a pruned block after 310 s of the chain.
-PRUNING_DELAY_S = 340
+# A store deletes the data of a pruned block after about 330 s of the chain.
+PRUNING_DELAY_S = 375
 MAX_PENDING_COUNT = 400
 TIMEOUT_S = 1800
 PAGE_SIZE = 7

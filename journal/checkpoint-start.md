@@ -36,3 +36,15 @@ Ages came from a round and a header that the signers choose; they now come from 
 | Resuming | Staged chunks join the outputs that the node has, so the usual fingerprints skip them | Resuming the same snapshot only: peers cannot keep one for every slow node |
 | An invalid state | Detected at the end; the peers that offered all of it are banned | A lattice hash per group of chunks: a liar makes the last group fit, so it saves only half of the download |
 | Peers of wire version 5 | Exchange no snapshots | Two formats of chunks, and a second mode without positions |
+
+## Results
+
+[docs/benchmarks.md](../docs/benchmarks.md#a-start-from-a-checkpoint) has the runs with 11 million outputs. Of the 343 s, 13 s passed until the first offer, 307 s in the download, whose IP bytes filled the link, 20 s in the
+import and 3 s in the replay of the later blocks. Hashing positions takes 4.6 µs per transaction in the ledger's benchmark (optimized debug build, 62 layers in memory), or a calculated 13 ms per block of a surge. It is on the path to `included`.
+
+| What failed | Cause | Change |
+|---|---|---|
+| A simulated pool behind pruned peers missed 60 s on a 2 Mb/s link | The estimate of its replay was below the threshold, and a stall was detected only after half of the largest block's link time, 51 s | A node that is epochs behind asks for a snapshot after about 7 s without a block |
+| A real relay with a trusted checkpoint waited 83 s for an offer | Its queries kept the pool's older snapshot alive, which was below the checkpoint | A query replaces a snapshot whose parts nobody requests. With 11 million outputs, the offer then came after 11 s |
+
+Still open: a small change of a large state rewrites all of it, which is most of the 60 s after an outage. Creating a snapshot reads the whole set, although most chunks are unchanged.

@@ -25,11 +25,7 @@ fn check_record(input: &[u8]) -> Option<()> {
     match kind {
         0 => {
             let (summary, block) = (decode_record::<ChainSummary>(input)?, &FIXTURE.blocks[1]);
-            let restored = AppliedBlock::restore(
-                &FIXTURE.network.config,
-                summary,
-                &block.ledger,
-            );
+            let restored = AppliedBlock::restore(&FIXTURE.network.config, summary, &block.ledger);
             assert_eq!(restored.ok()?.state_hash, block.state_hash);
         }
         1 => decode_record::<Vec<(OutputReference, Output)>>(input)?
