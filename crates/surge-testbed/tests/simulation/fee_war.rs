@@ -10,7 +10,6 @@ use surge_testbed::{
 /// A small form of `scenarios/capacity/fee-war-2.5x.toml`. Its capacity is about 52 tx/s.
 pub const SCENARIO: &str = "
     [chain]
-    min_gap_slots = 1
     confirmation_depth = 3
     budget_rate_bytes_s = 200000
     budget_depth_bytes = 7200000
