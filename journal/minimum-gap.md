@@ -9,7 +9,7 @@ A faster lottery needs block rate × Δ ≤ 0.25, so 1.2 s blocks need a Δ of 0
 | Plain Praos, 1.2 s | 5.4 s | 43% at a Δ of 0.625 s | Too weak at the measured Δ |
 | An election rate that rises with the gap | 3.4 s | 47.2% | Less gain, and no simpler argument |
 | Ring tickets, or a shuffle of leaders | 1.2 s, 0.6 s | 50%, while leaders stay hidden | New cryptography, and an anonymous relay or 16 kB per block |
-| **A gap of 8 slots, f = 1/4** | **2.9 s** | **50% up to a delay of 1 s** | Built, and off by default. Weaker than the default above 1.2 s |
+| **A gap of 8 slots, f = 1/4** | **2.9 s** | **50% up to a delay of 1 s** | Built, and off by default. Weaker than plain Praos above 1.2 s |
 
 [docs/security.md](../docs/security.md#the-minimum-gap) has the argument. Its growth rows are `compute_stake_bound`. Its settlement rows are the Chernoff bound,
 at a risk of 10⁻⁹, on a race in which each block takes max(gap, delay) slots for the honest chain, or the gap for the adversary, plus a geometric wait, and the adversary
@@ -33,7 +33,8 @@ Pairs are plain Praos / gap. No run refused a transaction or broke a promise.
 Confirmation's p99 fell from 89 s to 54 s. The attacks' blocks commit no EB, so each that wins withdraws what its honest sibling had included.
 
 At 15 tx/s for 70 s, with every change below, the bound was 50% on 600 nodes under `late-full-release`, and 50% on 200 pools behind regional relays with unseen bodies
-(Δ of 0.53 s; plain Praos had 47.8%). In the latter, no body had room for the load, and p99 was 70 s with the gap and 37 s without. That cause is not analysed.
+(Δ of 0.53 s; plain Praos had 47.8%). In the latter, no body had room for the load, and p99 was 70 s with the gap and 37 s without.
+At such a low load the lane stayed off, until a backlog had grown. EBs now take over what bodies keep skipping (`8b2149cf`), and p99 is 13.6 s on 30 pools with 60 relays, of which 8 s are that wait.
 
 ## What each further change gains
 
@@ -54,10 +55,83 @@ The first version of the last change accepted any third header. Honest peers' fl
 A pool that signs one slot under two epoch nonces has two VRF outputs, and the override by certificate counter then formed a cycle with an honest block. Under a gap, the order is now total.
 The model has its own copy of the nominee's rule, and does not cover the race or settlement.
 
-## Before the gap becomes the default
+## Withdrawn inclusions
 
-- Run `scenarios/full-size/minimum-gap.toml` on 600 processes. `hidden_bodies` is the case at risk: its delay grows with the mesh's diameter, and was simulated on 600 nodes only without load.
-- Compare both rules' bounds with a quarter of a core and less, and measure memory during a cool-down.
-- Calculate settlement with balancing, and have the argument reviewed.
+A late sibling replaces the tip with a block that commits nothing, and the next leader commits the same EBs again. In between, clients saw their transactions pending.
 
-If `hidden_bodies` fails, one remedy is unbuilt: a leader within the gap of an equivocated tip forges an empty sibling of it. Each honest election then yields an honest block, so growth no longer depends on how a faulty one spreads.
+| Option | Verdict |
+|---|---|
+| Report a block only once its gap has passed | It adds about 0.8 s to every transaction. Not built |
+| Keep the later tip in fork choice, and let only a blocked leader switch | Nodes then split between two anchors, and an unflooded tip no longer spreads, which the growth step needs. Not built |
+| **Keep only the view on the replaced tip, if the winner omits most of it** | `late-release` fell from 26% (50 nodes) to 8.2% (18 nodes), and to 2.9% once EBs survived their announcer. It replaced the wait of Δ/10 in fork choice |
+
+An adversary that keeps just over half of a tip's transactions still withdraws the rest. A pool that retains a view can also count a round's cutoff by the replaced tip's slot, and miss that round.
+
+## The measurement was biased
+
+The bound sampled only winning blocks. Under a gap a slow block is nearly always orphaned, so with 3 s disks at 30% of stake a run reported 49.6%, although the chain grew a tenth more slowly.
+The report now evaluates the honest pools' elections, and counts the slots from the first that a block's parent permitted until that block. That run loses 1.07 slots per block, which is a bound of 43%.
+Plain Praos loses 3.5 slots there, which is about 46%, although its p95 convention reports 35.5%. **So with a large minority of very slow pools, the gap is the weaker rule.**
+The figures of the first section, and of the runs on 600 processes before this change, have the bias.
+
+## Slow and full links
+
+With 5 Mb/s at 3 of 10 nodes, Δ was 1.1-2.5 s and the bound 46.2-49.4%, against 46.7-47.5% under plain Praos. The slow nodes heard nothing for seconds, about every 20 s:
+pushed bundles arrived faster than their links carried them, and a downlink has no priorities.
+
+| Variant (120 s; seed 1) | Δ, s | Bound |
+|---|---:|---:|
+| No refusal | 1.45 | 47.5% |
+| A node refuses pushes for 2 s once its downlink is overdrawn by 150 ms (three builds) | 0.75-1.79 | 47.1-50% |
+| It also refuses them for 30 s once it lacks 1 s of bundles that most peers have (also seed 2) | 0.51 | 50% |
+| **The same, with one bundle of slack, and without a minority's offers in the lag** | 0.48 | 50% |
+
+Without that slack, a gateway on 2 Mb/s had to offer its bundles, and refused a part of its load. Without the trimming, spam made honest nodes refuse pushes.
+The overdraft alone reacts too late, because bytes are counted only as they leave the queue. The simulator's queue is unbounded, which overstates this: a fee war on 2.5 Mb/s had a Δ of 2.65 s simulated, and 1.21 s on real processes.
+
+## Header requests
+
+Two peers without stake could hold both request slots with false tips. With `distinct_versions`, most nodes lack the parent of the next honest block, which then waited for a timeout at each hop.
+On 100 nodes with 4 such peers, Δ was 1.29 s, and 3.44 s under plain Praos. Requests for a shallow fork now ignore the limit, and Δ is 0.26 s.
+
+## Settlement with balancing
+
+The rows in `docs/security.md` come from a sequential Monte Carlo estimate at a risk of 10⁻⁹, written independently of the argument. Its adversary starts with its stationary lead and the nominee's 128 blocks,
+signs both branches, and wins every open tie. As a check, we sampled 10⁸ slots for the blocks of step 4, which no strategy reverts, and extrapolated the tail of their spacing:
+at 46% of stake, one occurs within about 5,800 honest blocks except with probability 10⁻⁹, and three hours have 6,200. That check omits the nominee.
+The former step 4 demanded an isolated leader and a margin of one delay. It needed 7,400 blocks at only 30% of stake, so it proved nothing useful: the tie rule is what makes the argument tight.
+
+## Conditions for the default
+
+**One condition fails, so plain Praos stays the default.** In every scenario with a quarter of a core, the gap's bound must be at least the lottery's, and in a scaled fee war it is not.
+`7bb730df` is the change of the default, with its documents and scenario limits, and a later commit reverts it. Apply it again, without its gap of 1 in the test `fee_war`, once that test passes with a gap.
+
+Simulated, one run each, seed 1, shortened to 70-120 s on 10-24 nodes, at commits between `4f984714` and `7bb730df`. Plain Praos is always below 50%, so it ran only where that matters.
+Small meshes understate Δ. The other scenarios were not run: most have the same traffic, with outages that the bound excludes.
+
+| Scenario | Δ, s | Bound | Plain Praos |
+|---|---:|---:|---:|
+| `slow/half-cpu-all`, `half-cpu-36-percent`: a quarter of a core | 0.20, 0.23 | 50% | |
+| `slow/quarter-cpu-all`, `quarter-cpu-36-percent`: an eighth | 0.36, 0.28 | 50% | 48.4%; 48.9% |
+| A third of 6 nodes at 0.02 cores, seeds 0-2 (biased) | 0.8-3.1 | 43.6-49.4% | 44.5-46.1% |
+| `outages/slow-links-3-of-10` | 0.48 | 50% | 46.7% |
+| `outages/slow-links-30-percent`, before the refusal on a lag | 0.59 | 49.7% | 47.9% |
+| `outages/overload-2x` | 0.52 | 50% | |
+| `gap/unseen-bodies`, `clock-skew`, `late-release`, `late-full-release` | 0.20-0.41 | 50% | |
+| `surge/regional-relays`, `private-producers`, `saturated`; `slow/disk`; `traffic/one-gateway`; `capacity/hostile-overload`; `attacks/all-behaviors`, `costly-blocks`, `late-data`, `void-bodies` (biased) | 0.18-0.37 | 50% | |
+| 30 pools behind 60 relays, unseen bodies, 15 tx/s (biased) | 0.65 | 50% | |
+| The scenario of the test `fee_war`: 8 nodes on 2.5 Mb/s, four builds | **0.95-23** | **11.7-49.6%**; 40.6% in the last | 44.6% |
+| The same on real processes, for 110 s, two builds | 1.21, 0.81 | 48.5% (biased), 49.8% | |
+
+**That test's scenario misses the condition in the simulator.** Its bodies are a third larger than the default's, relative to the link, and take 12% of it, so only 20-44 tx/s land instead of 47.
+In the worst run, the stall began as forwarded transactions rose to a third of the mean link. No receiver paces those. The real runs ended before that point of the scenario.
+`capacity/fee-war-2.5x` on 12 nodes did not finish, but after about 30 s the gap had landed 8,490 transactions, and plain Praos 38,791.
+
+| Other condition | Result |
+|---|---|
+| Withdrawn inclusions without faults (24 simulated nodes, 70 s) | 0.16%, and 0.80% under plain Praos on the same commit |
+| A loaded chain of `7a509e5` moves to the gap (`audit/upgrade.py`) | No violation, with 14,526 confirmed payments |
+| 15 tx/s (40 simulated nodes, 200 s) | Bodies carry all of it. p99 3.4 s; confirmed at p99 52 s |
+| Memory without confirmation (3 real processes, full bodies of 500 B payments, heights 511 to 974) | 184 kB per block, so 1.4 GB at 7,855 blocks, extrapolated. EBs add the same per second under both rules |
+| A disputed change of the block rate | Open, and listed among the weak points. Fork choice would have to refuse a deep fork with another timing |
+| Rounds of 2 s | With 1.5 s disks at 30% of stake, nothing is confirmed. Rounds of 5 s still confirm there |
