@@ -125,7 +125,7 @@ Small meshes understate Δ. The other scenarios were not run: most have the same
 
 **That test's scenario misses the condition in the simulator.** Its bodies are a third larger than the default's, relative to the link, and take 12% of it, so only 20-44 tx/s land instead of 47.
 In the worst run, the stall began as forwarded transactions rose to a third of the mean link. No receiver paces those. The real runs ended before that point of the scenario.
-`capacity/fee-war-2.5x` on 12 nodes did not finish, but after about 30 s the gap had landed 8,490 transactions, and plain Praos 38,791.
+`capacity/fee-war-2.5x` on 12 nodes did not finish, but after 46 s the gap had landed 17,169 transactions, and plain Praos 49,569.
 
 | Other condition | Result |
 |---|---|
