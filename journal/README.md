@@ -67,6 +67,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [catch-up](catch-up.md) | A returning node downloads the write set of each EB instead of its bundles. | Current |
 | [checkpoint-start](checkpoint-start.md) | A node follows certificates from committee to committee, and downloads a state that has each output's position. | Current |
 | [diffusion](diffusion.md) | Bundles are offered and requested by priority, so that each crosses a link once. | Current |
+| [faulty-fifth](faulty-fifth.md) | Credit buys little rank and little waste, old spam stops circulating, and a paced pool forwards. | Current |
 | [push-trees](push-trees.md) | A bundle is pushed along a tree per origin, which offers repair. | Current |
 | [link-accounts](link-accounts.md) | Each pool has an account for its waste of links, whose income pays for new bundles first. | Current |
 | [peers](peers.md) | A node without a free slot still helps a joining one, and the sides of a partition reconnect. | Current |
