@@ -23,6 +23,7 @@ use super::{
     delegation::Delegation,
     lane::LaneState,
     local::{Rank, Stage, Verification},
+    pacer::OwnBytes,
     pending::Verdict,
     validation::Purpose,
 };
@@ -177,11 +178,13 @@ impl Mempool {
     pub(super) fn mark_selected(&mut self, batch: AppliedBatch) {
         let ids = self.local.collect_unselected_ids(|id| batch.contains(id));
         let entries = ids.iter().filter_map(|id| self.local.get_entry(id));
-        // Under overload, ever fewer nodes admit each copy, so help from them counts half.
-        let own_bytes = entries
-            .filter(|entry| entry.delegation != Some(Delegation::Received))
-            .map(|entry| entry.transaction.size() as u64 >> u32::from(entry.was_copied))
-            .sum();
+        let mut own_bytes = OwnBytes::default();
+        for entry in entries.filter(|entry| entry.delegation != Some(Delegation::Received)) {
+            *match entry.was_copied {
+                true => &mut own_bytes.copied,
+                false => &mut own_bytes.released,
+            } += entry.transaction.size() as u64;
+        }
         if let Some(manifest) = batch.manifest {
             let (bytes, wait_s) = (
                 (own_bytes, batch.bundle_bytes),

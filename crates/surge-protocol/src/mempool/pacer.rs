@@ -32,6 +32,14 @@ pub(super) struct QueueState {
     pub age: Duration,
 }
 
+/// The node's transactions in one EB.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct OwnBytes {
+    pub released: u64,
+    /// Those that another node bundled first.
+    pub copied: u64,
+}
+
 /// The bytes that may be released now. One transaction may overdraw it.
 #[derive(Debug, Default)]
 struct Allowance(f64);
@@ -57,9 +65,12 @@ impl Allowance {
 pub(super) struct ReleasePacer {
     /// The node's transaction bytes, per bundle byte that EBs select.
     selected_share: MovingRatio,
+    /// The same without the copies that other nodes bundled. These shares add up to 1.
+    released_share: MovingRatio,
     /// The seconds that the median origin of those bundles has queued.
     median_wait_s: MovingRatio,
     share: f64,
+    release_share: f64,
     weight: f64,
     bytes_per_s: f64,
     max_bytes_per_s: f64,
@@ -99,11 +110,14 @@ impl ReleasePacer {
     pub fn record_selection(
         &mut self,
         lane: &LaneMonitor,
-        (own_bytes, bundle_bytes): (u64, u64),
+        (own_bytes, bundle_bytes): (OwnBytes, u64),
         median_wait_s: u8,
     ) {
         let window_bytes = lane.get_window_bytes();
-        (self.selected_share).add_sample(own_bytes, bundle_bytes, window_bytes);
+        // Under overload, ever fewer nodes admit each copy, so help from them counts half.
+        let drained_bytes = own_bytes.released + own_bytes.copied / 2;
+        (self.selected_share).add_sample(drained_bytes, bundle_bytes, window_bytes);
+        (self.released_share).add_sample(own_bytes.released, bundle_bytes, window_bytes);
         let wait_sum = u64::from(median_wait_s) * bundle_bytes;
         (self.median_wait_s).add_sample(wait_sum, bundle_bytes, window_bytes / 4.0);
     }
@@ -113,7 +127,7 @@ impl ReleasePacer {
         self.spare_bytes += 2 * size;
     }
 
-    /// Returns the allowance for `size` bytes that a pool has refused to bundle.
+    /// Returns the allowance for `size` bytes that a pool has refused to bundle, or another has claimed.
     pub fn refund_release(&mut self, size: u64) {
         self.allowance.0 += size as f64;
         self.link_allowance.0 += size as f64;
@@ -124,11 +138,16 @@ impl ReleasePacer {
         // The first EB may hold the bundles of a few nodes only.
         if self.selected_share.get_ratio().is_none() {
             let prior_bytes = lane.get_window_bytes() / 4.0;
-            let own_bytes = (equal_share * prior_bytes) as u64;
+            let own_bytes = OwnBytes {
+                released: (equal_share * prior_bytes) as u64,
+                copied: 0,
+            };
             self.record_selection(lane, (own_bytes, prior_bytes as u64), 0);
         }
         let selected_share = self.selected_share.get_ratio().unwrap_or(equal_share);
         self.share = selected_share.max(equal_share / 2.0);
+        let released_share = self.released_share.get_ratio().unwrap_or(equal_share);
+        self.release_share = released_share.max(equal_share / 2.0);
     }
 
     /// `compression_ratio` is the size of the node's transactions relative to that of its bundles.
@@ -162,8 +181,9 @@ impl ReleasePacer {
         // Only an EB can raise a share or show that the quorum has returned, and it needs bundles.
         let min_bytes_per_s = sizes.count_queued_bytes() as f64 / MAX_BURST_WAIT.as_secs_f64()
             * f64::from(lane.is_network_empty());
-        let [bytes_per_s, backlog_bytes_per_s] = gains
-            .map(|gain| (lane.get_base_rate() * gain * self.share * weight).max(min_bytes_per_s));
+        let [bytes_per_s, backlog_bytes_per_s] = gains.map(|gain| {
+            (lane.get_base_rate() * gain * self.release_share * weight).max(min_bytes_per_s)
+        });
         self.bytes_per_s = bytes_per_s.min(link_bytes_per_s);
         (self.link_allowance).refill_bytes(interval, link_bytes_per_s);
         self.allowance.refill_bytes(interval, self.bytes_per_s);

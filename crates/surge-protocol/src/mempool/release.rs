@@ -154,6 +154,8 @@ impl Mempool {
         self.claims.record_denial(now);
         if self.local.get_stage(id) == Some(Stage::Staged) && self.local.record_denial(now, id) {
             self.counters.denied += 1;
+            let size = (self.local.get_entry(id)).map_or(0, |entry| entry.transaction.size());
+            self.flow.pacer.refund_release(size as u64);
             self.local
                 .set_stage(id, Stage::Held, now + self.flow.lane.get_retry_timeout());
         }
