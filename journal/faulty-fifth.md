@@ -52,12 +52,21 @@ A gateway with the least stake of 30 pools took the whole surge while six others
 | `4f984714` | 1012 | 8,873 | 23.5 s | Not run |
 | An early form of these changes, on `5b864c0b` | 1012 | 0 | 10.4 s | 6.8 s |
 | `d71d62c8` | 7341, not tuned on | 0 | 10.7 s | 5.6 s, against 4.5 s before |
+| `692778b5` | 9127, not tuned on | 0 | 10.9 s | 4.8 s, against 4.2 s before |
+| `692778b5`, without the gap | 9127 | 0 | **16.0 s** | 7.8 s, against 8.6 s before |
+
+In the last three runs 17, 28 and 48 rows expired, but no row of an honest node in the attack missed.
 
 ## 600 real processes
 
 At `d71d62c8` the median at honest nodes was 10 s in the attack, and **still 12 s a minute later**. The surge takes 960 of the 1,110 kB/s that a node requests, but the accounts
 subtracted only bundles, and so divided 300 kB/s. After the attack, nodes received 85 kB/s more bundle bytes than before it in only 7 more bundles a second, which suggests old spam.
-Messages and duplicates now count, and a paced origin's old bundles are not relayed. The gain of those two changes has not been measured.
+Messages and duplicates now count, and a paced origin's old bundles are not relayed. On 200 simulated nodes, spam 20-30 s after the attack was then 20 kB/s instead of 150, but the seeds differ, and other changes came between.
+
+## An honest fee war
+
+In the small fee war at `692778b5`, up to two of eight honest origins were paced. It missed its limits in all of four seeds with pacing disabled too,
+and was no better with the former threshold or the former ranks.
 
 ## What failed
 
