@@ -126,3 +126,7 @@ The limit without faults was 1.6 s. Milliseconds from the slot, for the median b
 ## The gap's attacks, recovery and an outage
 
 **The question.** Does invariant 2 hold on 600 processes under each attack on the gap, by the corrected measure that counts lost slots? Do the refusals at starved machines and the slow recovery from a Byzantine fifth remain? And what does a minute without a quorum cost, when no collapse precedes it? The scenario is `scenarios/full-size/disturbances.toml`.
+
+## Push trees that form again
+
+**The question.** That run lost 1.7 s at p99 without faults, because every node ended its subscriptions every 6.5 s. Does limiting the rule on missed pushes to nodes with a backlog restore the trees, and keep the result under attack? The scenario is that of the second run.

@@ -24,7 +24,7 @@ const SWITCH_DIVISOR: u32 = 4;
 const MAX_DEFERRED_OFFER_COUNT: usize = 1_024;
 /// Time after an overload until the node subscribes again.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(2);
-/// A late push can cross the request that replaces it. So the node also suspends its subscriptions, for
+/// A late push can cross the request that replaces it. So a node with a backlog also suspends its subscriptions, for
 /// this long, if sources have missed more than this fraction of about this many recent bundles.
 const MISS_SUSPENSION_DURATION: Duration = Duration::from_secs(5);
 const MAX_MISS_FRACTION: f64 = 0.125;
@@ -47,6 +47,8 @@ pub(in crate::diffusion) struct Subscriptions {
     unsent_changes: BTreeMap<PeerIndex, SubscriptionChange>,
     suspended_until: Timestamp,
     miss_fraction: f64,
+    /// Whether downloads wait for the link. Otherwise a miss costs little, and is common while trees form.
+    pub has_backlog: bool,
     pub late_push_count: u64,
     /// Times that the node has removed all its sources.
     pub suspension_count: u64,
@@ -61,6 +63,7 @@ impl Subscriptions {
             unsent_changes: BTreeMap::new(),
             suspended_until: Timestamp::default(),
             miss_fraction: 0.0,
+            has_backlog: false,
             late_push_count: 0,
             suspension_count: 0,
         }
@@ -161,7 +164,10 @@ impl Subscriptions {
         };
         let sample = f64::from(!holders.contains(source));
         self.miss_fraction += (sample - self.miss_fraction) / MISS_WINDOW_BUNDLE_COUNT;
-        if self.miss_fraction > MAX_MISS_FRACTION && self.sources.len() >= MIN_MISS_SOURCE_COUNT {
+        if self.has_backlog
+            && self.miss_fraction > MAX_MISS_FRACTION
+            && self.sources.len() >= MIN_MISS_SOURCE_COUNT
+        {
             self.suspend_pushes(now);
             self.suspended_until = now + MISS_SUSPENSION_DURATION;
         }
@@ -231,5 +237,29 @@ impl Subscriptions {
         let change = self.unsent_changes.entry(peer).or_default();
         change.added_origins.retain(|&added| added != origin);
         change.removed_origins.push(origin);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surge_crypto::ed25519::PublicKey;
+
+    use super::*;
+
+    #[test]
+    fn a_node_with_a_backlog_ends_its_subscriptions_if_its_sources_miss_many_bundles() {
+        let origins =
+            Vec::from_iter((0..24).map(|byte| OriginHint::new(&PublicKey([byte; 32]), 0)));
+        let source_counts = [0, 1].map(|holder| {
+            let mut subscriptions = Subscriptions::new();
+            subscriptions.sources = origins.iter().map(|origin| (*origin, 0)).collect();
+            subscriptions.has_backlog = true;
+            for origin in &origins {
+                let holders = PeerSet::from_iter([holder]);
+                subscriptions.record_delivery(Timestamp::default(), *origin, holders);
+            }
+            subscriptions.count_sources()
+        });
+        assert_eq!(source_counts, [origins.len(), 0]);
     }
 }

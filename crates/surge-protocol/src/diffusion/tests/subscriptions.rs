@@ -185,7 +185,7 @@ fn a_peer_of_wire_version_5_is_not_awaited() {
 }
 
 #[test]
-fn a_node_whose_sources_miss_many_bundles_ends_its_subscriptions() {
+fn a_node_without_a_backlog_stays_subscribed_although_its_sources_miss_many_bundles() {
     const ORIGIN_COUNT: usize = 24;
     let mut network = Network::with_stakes(4, &[1_000; ORIGIN_COUNT]);
     (network.nodes.iter_mut()).for_each(|node| node.effects.readiness = Readiness::new([]));
@@ -206,6 +206,6 @@ fn a_node_whose_sources_miss_many_bundles_ends_its_subscriptions() {
     assert_eq!(count_sources(&network, 3), ORIGIN_COUNT);
     network.nodes[1].filter_message = withhold_data;
     publish_round(&mut network);
-    assert_eq!(count_sources(&network, 3), 0);
+    assert_eq!(count_sources(&network, 3), ORIGIN_COUNT);
     assert_eq!(network.nodes[3].list_bundles().len(), 3 * ORIGIN_COUNT);
 }
