@@ -16,9 +16,6 @@ pub(super) const CONVERGENCE_TIMEOUT_MS: RunTime = 60_000;
 /// The checkpoint rounds in which a deep block must confirm. It takes up to four without a
 /// fault: one until the next vote, and one each to nominate, justify and finalize.
 const CONFIRMATION_TIMEOUT_ROUNDS: u64 = 6;
-/// A pool votes only for blocks that it has executed, and shorter rounds do not shorten its execution
-/// lag. During a CPU shortage, and for as long after it, the timeout is therefore at least this.
-const MIN_STARVED_TIMEOUT_MS: RunTime = 30_000;
 
 pub(super) fn check_liveness(
     history: &History,
@@ -127,16 +124,7 @@ fn check_confirmation_delay(
         let deep_height = state
             .common_height
             .saturating_sub(history.get_timing(state.common_height).confirmation_depth);
-        let is_starved = history.record.faults.iter().any(|fault| {
-            fault.kind == FaultKind::SlowCpu
-                && fault.start_ms <= span.start + timeout_ms
-                && span.start <= fault.end_ms.saturating_add(MIN_STARVED_TIMEOUT_MS)
-        });
-        let timeout_ms = timeout_ms.max(MIN_STARVED_TIMEOUT_MS * RunTime::from(is_starved));
         let deadline_ms = span.start + timeout_ms;
-        if deadline_ms > period.end {
-            continue;
-        }
         let confirmed_height = timeline.get_state(deadline_ms).max_confirmed_height;
         if confirmed_height < deep_height {
             let newest_state = timeline.get_newest_possible_state(deadline_ms);
