@@ -121,7 +121,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [simulated-cpu](simulated-cpu.md) | The simulator models each node's threads on a limited CPU, and its disk. | Current |
 | [simulator](simulator.md) | The simulator runs the production state machine, shares each job's result and models packets. | Current |
 | [testbed-clients](testbed-clients.md) | Simulated and real clients share one set of rules for failover, retries and misses. | Current |
-| [full-size](full-size.md) | On 600 real processes, nodes mostly wait: p99 is 16 s against a limit of 1.5 s. | Current |
+| [full-size](full-size.md) | On 600 real processes, p99 is 5 s with the gap and 16 s at the last release, against a limit of 1.3 s. Under attack, the links are full. | Current |
 
 ## Reviews and measurements
 

@@ -84,7 +84,7 @@ The first run took 38 minutes, and the second 10. A node stored about 2.3 GB in 
 
 ## The gap and the new admission on 600 processes
 
-**The question.** With the gap, the urgent path and the new admission, which stage of the lane keeps p99 above 5 s at full size? Does the stake bound hold under `hidden_bodies`, whose delay grows with the mesh? And does a Byzantine fifth, or a minute without a quorum, still cause refusals? Fifty simulated nodes cannot answer this: their floods have two hops, and each attacker adds spam. The scenario is `scenarios/full-size/disturbances.toml`.
+**The question.** With the gap, the urgent path and the new admission, which stage of the lane keeps p99 above 5 s at full size? Does the stake bound hold under `hidden_bodies`, whose delay grows with the mesh? And does a Byzantine fifth, or a minute without a quorum, still cause refusals? Fifty simulated nodes cannot answer this: their floods have two hops, and each attacker adds spam. The scenario is `scenarios/full-size/disturbances.toml` at `4f3664ea`.
 
 **The run**, at `4f984714`, had the same machines and method, and took 236 core-hours. Other tenants took 12% of the median machine, and up to 49%. **The job failed: the attack began a collapse that outlasted it, and confirmation stopped for 80 s.** The checker found no other violation.
 
@@ -123,10 +123,70 @@ The limit without faults was 1.6 s. Milliseconds from the slot, for the median b
 
 **The question.** Since that run, bundles are pushed along trees, EBs survive a change of leader, votes take three trees, credit buys no spam, and admission learns nothing. Each was tuned alone in the simulator. Together, on 600 processes, do they reach 5 s, and does a Byzantine fifth still begin a collapse? The scenario is the first five minutes of the previous one, without the hidden bodies and with the attack from 130 to 230 s.
 
+**The run** took 121 core-hours. No promise broke. Its stake bounds, like the first run's, sampled only winning blocks, and may be too high.
+
+| Period | p50 | p99 | Missed |
+|---|---:|---:|---:|
+| 95 s without faults | 3.2 s | 5.4 s | 0 |
+| A fifth Byzantine, at honest nodes | 10.0 s | Miss; p95 16.7 s | 1.8% |
+| 20 to 65 s after the attack, at all nodes | 12.0 s | Miss | 3.5% |
+
+Most refusals were at a few starved machines, whose nodes [stayed in an overload of their own](recovery-and-price.md#an-overload-of-one-node). Honest uplinks stayed 99% full after the attack, probably with [old spam](faulty-fifth.md).
+
 ## The gap's attacks, recovery and an outage
 
 **The question.** Does invariant 2 hold on 600 processes under each attack on the gap, by the corrected measure that counts lost slots? Do the refusals at starved machines and the slow recovery from a Byzantine fifth remain? And what does a minute without a quorum cost, when no collapse precedes it? The scenario is `scenarios/full-size/disturbances.toml`.
 
+**The run** took 264 core-hours. No promise broke. Attackers held 20% of the stake, not the 24% of `minimum-gap.toml`, and their periods count honest nodes.
+
+| Period | p50 | p99 | Missed | Δ | Stake bound |
+|---|---:|---:|---:|---:|---:|
+| 175 s without faults | 4.3 s | 7.1 s | 4 | 0.46 s | 50.0% |
+| Siblings | 4.4 s | 6.7 s | 0 | 0.42 s | 50.0% |
+| Late release | 5.6 s | 12.3 s | **58** | 0.49 s | 50.0% |
+| Late release of full bodies | 4.7 s | 9.5 s | 0 | 0.51 s | 50.0% |
+| Hidden bodies | 4.8 s | 8.1 s | 0 | 0.64 s | 49.2% |
+| A fifth Byzantine | 7.8 s | 16.7 s | 0 | 0.49 s | 50.0% |
+| 20 to 100 s after that attack | 4.9 s | 8.4 s | 1 | 0.50 s | 50.0% |
+| A third of the stake down for 60 s | 107 s | 237 s | 0.6% | 0.43 s | 50.0% |
+| The first 30 s after its return | 181 s | Miss | **47%** | **0.77 s** | 50.0% |
+| The next 110 s | 34 s | Miss | **39%** | 0.56 s | 50.0% |
+
+**The outage still fails, unlike on 10 to 15 simulated nodes.** Little landed for 25 s after the return, and refusals began 15 s after it. Thirty seconds after it, the median node had left the outage state with 12.6 MB of bundles,
+estimated a capacity of 290 kB/s, predicted a wait of 54 s, and so began an overload, which lasted until about 100 s after the return. We did not find which rule ended that state: a report of a slow quorum does, and so do 40 s of recovery.
+Two changes are untried: the state lasts until the waiting bundles are certified, and their lag does not lower the capacity.
+
 ## Push trees that form again
 
 **The question.** That run lost 1.7 s at p99 without faults, because every node ended its subscriptions every 6.5 s. Does limiting the rule on missed pushes to nodes with a backlog restore the trees, and keep the result under attack? The scenario is that of the second run.
+
+**The run**, at `db7385f4`, took 115 core-hours. No promise broke. The trees returned, but the attack and its aftermath were slower than in the run without them. With one run each, on other machines, that may also be chance.
+
+| Period | p50 | p99 | Missed | Price to liquidation, p99 | Δ |
+|---|---:|---:|---:|---:|---:|
+| 95 s without faults | 3.03 s | 5.04 s | 4 of 183,344 | 5.7 s | 0.37 s |
+| A fifth Byzantine, at honest nodes | 8.7 s | 17.7 s | 13 of 149,858 | 17.0 s | 0.52 s |
+| 20 to 65 s after the attack, at all nodes | 7.7 s | 20.7 s | 45 of 86,232 | 9.2 s | 0.52 s |
+
+The limit without faults was 1.33 s: five crossings of 0.27 s. Milliseconds from the slot, for the median block or EB:
+
+| Phase | Half | 90% | Last | Under attack: half | 90% | Last |
+|---|---:|---:|---:|---:|---:|---:|
+| Announcement received | 34 | 117 | 182 | 103 | 158 | 311 |
+| EB validated | 259 | 442 | 1,875 | 1,013 | 1,430 | 3,706 |
+| Voted | 827 | 951 | 1,129 | 1,087 | 1,451 | 2,227 |
+| Certificate received | 1,192 | 1,263 | 1,368 | 2,289 | 2,346 | 2,752 |
+| Block adopted | 176 | 267 | 530 | 282 | 387 | 627 |
+| Block executed | 200 | 289 | 839 | 318 | 432 | 1,138 |
+
+| | No faults | Under attack |
+|---|---:|---:|
+| Sealing; diffusion; announcement, mean | 0.25; 0.30; 0.35 s | 1.26; 1.78; 1.40 s |
+| Certificate; commit; execution, mean | 1.21; 0.78; 0.22 s | 2.59; 1.69; 0.41 s |
+| The median node computes, of its 4 cores | 10% | 13% |
+| It receives; sends, of its link | 76%; 79% | 88%; 98% |
+| It writes and syncs | 4% | 4% |
+| Announced EBs that were certified | 91% | 62% |
+
+Without faults, the last nodes of every phase were mostly in the farthest region (52-93%). **What stands in the way** is the equivocation wait, which puts votes 0.5 s after validation, and the wait for a leader.
+Under attack it is the links: honest uplinks are full, so only fewer bytes will help.

@@ -89,6 +89,8 @@ pushed bundles arrived faster than their links carried them, and a downlink has 
 Without that slack, a gateway on 2 Mb/s had to offer its bundles, and refused a part of its load. Without the trimming, spam made honest nodes refuse pushes.
 The overdraft alone reacts too late, because bytes are counted only as they leave the queue. The simulator's queue is unbounded, which overstates this: a fee war on 2.5 Mb/s had a Δ of 2.65 s simulated, and 1.21 s on real processes.
 
+The refusal on a lag now needs a link that is configured slower than R, because it [harmed the fee war](recovery-and-price.md#shares-that-added-up-to-25). This table was not measured again, and a link that is slower than its configuration has only the overdraft rule.
+
 ## Header requests
 
 Two peers without stake could hold both request slots with false tips. With `distinct_versions`, most nodes lack the parent of the next honest block, which then waited for a timeout at each hop.

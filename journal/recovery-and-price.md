@@ -112,16 +112,43 @@ With the lists and the new gain, 60 s without a quorum refused 22 instead of 380
 | Only the highest sixth overtakes a queue that is 20 s old (twice the capacity) | Admitted p99 97 s in the worst 20 s | 82 s |
 | A weight of 1.25 for nodes at which children of the backlog wait (`febe108d`, removed) | Their p99 84 s; others' 19 s, and 13 s after a long outage | 58 s; 23 s and 36 s, with Δ near 1 s |
 
+## Short pauses
+
+With 30% of stake on slow links, uncertified branches of 6-10 MB failed. Each pause then moved the queues into the backlog, which a lasting overload never drains.
+The limit on the branch now always applies, and only an outage of over 2 D leaves a backlog. Together, they reduced the admitted rows that were pending at the end from 1,206 to 175, and the worst p99 from 118 s to 60 s.
+Keeping the last D of an outage's queue out of the backlog lowered the p99 of independent payments after the return from 44 s to 22 s.
+
+## An overload of one node
+
+On 600 processes, nodes on starved machines refused over half of their load with queues of 14-35 kB. A node admits what its share drains, and its share follows what it admits, so that never ended while the lag was about 10 s.
+Such a node also took its own CPU shortage for the quorum's. With both changed, the next run refused nothing at honest nodes under the attack, against 1.8%, but it had other changes too.
+**Wrong guess:** we first dropped the floor whenever there was no common floor. That also describes the onset of a real overload, and the highest fees of the fee war then waited 47 s or missed.
+
+## Shares that added up to 2.5
+
+After the new gain and the lane's changes, the test in `fee_war.rs` failed. Its clients send three copies, and each node counted half of the copies that others had bundled. The learned capacity had hidden that excess.
+The p99 of the highest fees, in seconds, on seeds 0 to 3, all of which were used for tuning:
+
+| Rule | p99 |
+|---|---|
+| Before | Miss, 28, 26, 54 |
+| Release follows only the node's own bundles, and a denied claim is refunded, alone | Miss, 23, 32, 25 |
+| No refusal of pushes, alone | 30, 22, 33, 47 |
+| **That share, and no refusal for a lag on a fast link** | 23, 20, 27, 23 |
+
+About twenty other variants were switches in a working tree, and have no commit: steeper gains, a lower floor for the host's gain, a limit on weights or on one EB, and no forwarding in an overload. None was clearly better.
+A wider urgent class was much worse, probably because urgent copies skip the wait for claims. With the minimum gap, this scenario still lands only 24-46 of the required 47 tx/s.
+
 ## Results and open faults
 
 With the minimum gap, scaled, one seed. No liquidation was refused, and their p99 stayed within about 10 s.
 
 | Case | Result |
 |---|---|
-| 60 s without a quorum; payments from 30 s after the return | 1 of 18,000 refused. p99 **19 s**, or **84 s** with an ancestor in the backlog |
+| 60 s without a quorum; payments from 30 s after the return | 1 of 18,000 refused. p99 **22 s**, or about **80 s** with an ancestor in the backlog. **[On 600 processes](full-size.md#the-gaps-attacks-recovery-and-an-outage), 39% missed** |
 | 180 s without a quorum; the same payments | **Up to 1.5% refused**, mostly because a parent waits at another node for over 45 s. p99 **13 s**; with an ancestor in the backlog, the p50 is **62 s** |
 | Twice the capacity | Admitted p99 of **82 s** in the worst 20 s |
-| 30% of stake on slow links | The quorum needs only one of three slow pools. The other two fall behind, and **their clients wait for minutes** |
+| 30% of stake on slow links | About 170 tx/s land. The admitted p99 is up to **60 s** |
 
 - The bundles that waited for the quorum are certified only 34 s after its return, and new transactions wait behind them.
 - The heaviest traders own most of the backlog and need all of it at once, while their nodes have only their share of the spare capacity.
