@@ -37,7 +37,7 @@ fn block_in_the_slot_after_unseen_bodies_is_valid() {
     assert!((1..40).any(has_block_at_fault_end));
 }
 
-/// Only some runs give a colluder a certificate, so seeds are tried until one does. Each must land its load.
+/// Only some runs give a colluder a certificate, so this has six seeds. Each must land its load.
 #[test]
 fn surge_lands_while_colluders_commit_late_data() {
     let chain = "budget_rate_bytes_s = 100000\n";
@@ -59,7 +59,7 @@ fn surge_lands_while_colluders_commit_late_data() {
                 .flat_map(|objects| objects.bundles)
                 .any(|bundle| bundle.transactions()[0].len() > 10_000)
     };
-    assert!((0..6).any(commits_late_data));
+    assert!(Vec::from_iter((0..6).map(commits_late_data)).contains(&true));
 }
 
 /// `Run::new` fails on a split vote.
@@ -173,28 +173,39 @@ fn honest_clients_keep_their_latency_while_a_fifth_of_the_stake_spams_and_sends_
     let sample = samples.rfind(|sample| sample.at_ms <= run.plan.load_end_ms());
     let received_bytes = sample.unwrap().received_bytes_by_kind["bundle"];
     assert!(
-        (13_800_000..=22_700_000).contains(&received_bytes),
+        (13_800_000..=20_700_000).contains(&received_bytes),
         "{received_bytes}"
     );
 }
 
-/// `scenarios/full-size/fifth-faulty.toml` at two fifths of its rates. The attackers earn credit first.
-/// Their unrequested messages do not scale, and would leave a slower link no spare capacity.
+/// `scenarios/full-size/fifth-faulty.toml` at two fifths of its rates.
 #[test]
 fn surge_survives_every_behavior_of_a_fifth_and_is_normal_20_s_later() {
-    let network = "
+    run_every_behavior(4, "tx_per_s = 25, size_bytes = 12000", 12.0);
+}
+
+/// The attackers' unrequested messages do not scale, and leave these links no spare capacity.
+#[test]
+fn surge_survives_every_behavior_of_a_fifth_on_a_fifth_of_the_link() {
+    run_every_behavior(2, "tx_per_s = 22, size_bytes = 6000", 18.0);
+}
+
+/// The attackers earn credit first.
+fn run_every_behavior(link_mbit_s: u32, load: &str, max_attack_p99_s: f64) {
+    let network = format!(
+        "
         slot_length_ms = 125
         slots_per_block = 11
         delta_slots = 5
         confirmation_depth = 28
         min_gap_slots = 8
-        budget_rate_bytes_s = 400000
+        budget_rate_bytes_s = {link_mbit_s}00000
         [network]
         node_count = 10
-        link_mbit_s = 4
+        link_mbit_s = {link_mbit_s}
         [load]
         trader_count = 100
-        phases = [{ duration_s = 95, tx_per_s = 25, size_bytes = 12000 }]
+        phases = [{{ duration_s = 95, {load} }}]
         [[periods]]
         name = 'attack'
         start_s = 25
@@ -204,7 +215,8 @@ fn surge_survives_every_behavior_of_a_fifth_and_is_normal_20_s_later() {
         name = 'recovered'
         start_s = 85
         end_s = 95
-    ";
+    "
+    );
     let kinds = [
         "late_data",
         "conflicting_block",
@@ -218,7 +230,7 @@ fn surge_survives_every_behavior_of_a_fifth_and_is_normal_20_s_later() {
     let run = Run::new(&format!("{network}{}", faults.concat()));
     run.assert_counted("faulty_actions_total", Some("spam_bundle"));
     assert_eq!(run.report.load.refused_count, 0);
-    for (figures, max_p99_s) in run.report.periods.iter().zip([12.0, 8.0]) {
+    for (figures, max_p99_s) in run.report.periods.iter().zip([max_attack_p99_s, 8.0]) {
         let (name, p99_s) = (&figures.period.name, figures.latency_s.p99.unwrap());
         assert!(p99_s <= max_p99_s, "p99 of period {name} is {p99_s} s");
     }

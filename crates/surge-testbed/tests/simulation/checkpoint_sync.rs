@@ -13,7 +13,7 @@ fn node_with_an_empty_disk_converges_after_many_busy_epochs() {
         "duration_s = 800, tx_per_s = 100, entry_nodes = [0]",
     ) + &describe_fault("wipe_disk", 4..5, 700..702);
     let text = text.replace("[chain]", "[chain]\nepoch_length_slots = 160");
-    for (violations, _) in iter_runs(&text, 2, |_| {}) {
+    for (violations, _) in iter_runs(&text, 12, |_| {}) {
         let promises = ["converges", "deep_blocks_confirm"];
         assert!(
             !violations

@@ -298,6 +298,8 @@ fn eb_is_smaller_while_voters_are_behind() {
         let plan = endorsement.plan_block(config.get_slot_start(1), &config.initial_parameters, 1);
         plan.announcement.unwrap().available_bytes
     });
+    let max_bytes = Fixture::new().endorsement.limits.max_announced_bytes;
+    assert_eq!(available_bytes[0], max_bytes);
     assert!(available_bytes[0].abs_diff(available_bytes[1]) <= 3);
     assert!(available_bytes[0].abs_diff(2 * available_bytes[2]) <= 6);
 }
