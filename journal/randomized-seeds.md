@@ -168,3 +168,8 @@ landed 359 instead of 374 kB, and seed 2172 an unchanged 810 kB (simulated). Bot
 Of seeds 0 to 6,999 at that commit, 421 and 4166 fail too. In 421, a restarted node at 0.01 cores is ready but answers 503, probably
 because it still loads its stored admissions, which readiness ignores. In 4166, both peers replace one of the two pools after
 timeouts, and refuse it until the quorum has been disconnected for 10 s.
+
+## A ban at a change of timing
+
+After the push trees and the shorter lane, 1 of 1,500 seeds failed. In seed 1399, six nodes banned one peer for a header inside the gap, in the fifth slot of the first epoch with a gap.
+The only node that banned nobody ran `unseen_bodies` and `hidden_bodies`, and no node logged that block as forged. So a faulty behaviour probably signs without the new gap, and the ban is right. That is not confirmed.
