@@ -11,4 +11,4 @@ bodies, manifests and write sets, which are 73 s of its link, and 19 MB of bundl
 **Why it stays.** Skipping those epochs needs the [handover of the committee](no-catch-up-from-pruned-peers-across-epochs.md), which is a new protocol. No fix was built.
 Restoring a backup first avoids the replay.
 
-**Test.** `node_with_an_empty_disk_converges_after_many_busy_epochs` is expected to fail (simulated).
+**Test.** A [start from a checkpoint](../checkpoint-start.md) passed all 12 seeds once. With later changes, one converges after 66 s, so `node_with_an_empty_disk_converges_after_many_busy_epochs_on_every_seed` is expected to fail (simulated).

@@ -7,13 +7,17 @@ use crate::{
 
 #[test]
 fn node_with_an_empty_disk_converges_after_many_busy_epochs() {
+    assert_empty_disk_converges(2);
+}
+
+pub fn assert_empty_disk_converges(seed_count: u64) {
     let text = describe_slow_links(
         1,
         "node_count = 5",
         "duration_s = 800, tx_per_s = 100, entry_nodes = [0]",
     ) + &describe_fault("wipe_disk", 4..5, 700..702);
     let text = text.replace("[chain]", "[chain]\nepoch_length_slots = 160");
-    for (violations, _) in iter_runs(&text, 12, |_| {}) {
+    for (violations, _) in iter_runs(&text, seed_count, |_| {}) {
         let promises = ["converges", "deep_blocks_confirm"];
         assert!(
             !violations

@@ -15,3 +15,9 @@ fn every_early_cancellation_lands_although_the_nodes_of_batchers_fail() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "lacked the common tip")]
+fn node_with_an_empty_disk_converges_after_many_busy_epochs_on_every_seed() {
+    crate::checkpoint_sync::assert_empty_disk_converges(12);
+}
