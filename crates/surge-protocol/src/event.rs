@@ -9,6 +9,7 @@ use surge_ledger::{Slot, TransactionError, VerifiedTransaction};
 use crate::{
     Job, JobResult, Message, Metric, Notification, Priority, Problem, Record, WriteTicket,
     finality::SigningRecord,
+    mempool::{GatewayPoolEvent, PoolChange},
 };
 
 /// Period of [`Event::Tick`]. It divides every slot length, so forging starts on time.
@@ -125,6 +126,7 @@ pub enum Event {
         client: ClientKey,
         transaction: Arc<VerifiedTransaction>,
     },
+    GatewayPool(GatewayPoolEvent),
     JobFinished(JobResult),
     /// Follows the results of each [`Output::Job`], with its `worker`.
     WorkerIdle(usize),
@@ -187,6 +189,11 @@ pub enum Output {
     SubmitResult {
         id: SubmissionId,
         result: Result<(), SubmitError>,
+    },
+    /// At a member of a gateway pool, replaces the [`Output::SubmitResult`] of a valid transaction.
+    Propose {
+        id: SubmissionId,
+        changes: Vec<PoolChange>,
     },
     Notify(Notification),
     /// The node must be created again from its store, because its time is far ahead of the wall clock.

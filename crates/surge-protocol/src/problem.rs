@@ -92,6 +92,10 @@ pub enum Problem {
         "no peer serves the transactions of the block at height {0}; if all have pruned them, restore a newer backup"
     )]
     BackfillStalled(Height),
+    #[error(
+        "the gateway has no contact with a majority of its gateway pool, or lags behind it; check the other members, and gateway_pool.members"
+    )]
+    GatewayPoolUnavailable,
     #[error("the pool is not in this epoch's stake distribution")]
     PoolInactive,
     #[error("the VRF key in keys_file is not the registered one, so the pool cannot forge")]

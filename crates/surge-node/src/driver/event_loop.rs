@@ -420,6 +420,7 @@ impl<'a> EventLoop<'a> {
                     let _ = reply.send(result);
                 }
             }
+            Output::Propose { .. } => {}
             Output::Restart => self.needs_restart = true,
             Output::Notify(notification) => {
                 self.observe_notification(&notification);
@@ -456,6 +457,7 @@ fn get_event_label(event: &Event) -> &'static str {
         Event::AddressesResolved(_) | Event::PoolKeysReplaced(_) => "reload",
         Event::Message { .. } => "message",
         Event::Submit { .. } => "submission",
+        Event::GatewayPool(_) => "gateway_pool",
         Event::JobFinished(_) | Event::WorkerIdle(_) => "job_result",
         Event::Written(_) | Event::SignaturesLogged(_) | Event::BlockDamaged(_) => "disk",
     }

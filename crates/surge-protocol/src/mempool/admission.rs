@@ -10,6 +10,7 @@ use super::{
     Mempool,
     backlog_lists::compute_backlog_key,
     fees::{self, FeeLevel, PackageFees},
+    gateway_pool::describe_replacement,
     get_memory_limit,
     lifecycle::RECHECK_INTERVAL,
     local::{Entry, QueueClass, Rank, Stage},
@@ -88,7 +89,12 @@ impl Mempool {
         submission: &Submission,
     ) -> bool {
         let (id, transaction) = (submission.id, &submission.transaction);
-        match self.admit_transaction(effects, transaction.clone()) {
+        let result = match self.gateway_pool.is_member {
+            true => self.propose_admission(effects, submission),
+            false => self.admit_transaction(effects, transaction.clone()),
+        };
+        match result {
+            Ok(()) if self.gateway_pool.is_member => {}
             Ok(()) => {
                 self.local.set_client(&transaction.id(), submission.client);
                 self.answer_submission(effects, id, Ok(()))
@@ -375,13 +381,18 @@ impl Mempool {
         for descendant in ancestors.values().chain([&transaction]) {
             self.track_announced_ancestors(effects, descendant.clone())?;
         }
+        if !is_copy {
+            (self.flow).record_admission(Rank { level, ..rank }, transaction.size() as u64);
+        }
+        if self.gateway_pool.is_proposing() {
+            self.record_proposal(effects, &transaction, resolution, &ancestors);
+            return Ok(());
+        }
         let rival_ids = Vec::from_iter(self.local.iter_conflicts(&transaction));
         match resolution {
             Resolution::Replace(_) => {
                 for rival_id in rival_ids {
-                    let reason =
-                        format!("it was replaced by transaction {id}, which pays a higher fee");
-                    self.expire_transaction(now, rival_id, &reason);
+                    self.expire_transaction(now, rival_id, &describe_replacement(id));
                 }
             }
             Resolution::SuspendRivals => {
@@ -394,9 +405,6 @@ impl Mempool {
         }
         self.counters.replaced += replaced_count as u64;
         self.counters.admitted += 1;
-        if !is_copy {
-            (self.flow).record_admission(Rank { level, ..rank }, transaction.size() as u64);
-        }
         if ancestors.is_empty() && !has_rival && !self.has_suspended_parent(&transaction) {
             self.track_transaction(effects, transaction.clone(), rank, Stage::Queued);
         } else {

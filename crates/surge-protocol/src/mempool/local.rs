@@ -150,6 +150,8 @@ pub(super) struct Entry {
     was_sent: bool,
     /// Whether another node bundled it before this node had released it.
     pub was_copied: bool,
+    /// Whether every member of the node's gateway pool tracks it, so that only the leader releases it.
+    pub is_replicated: bool,
     pub class: QueueClass,
 }
 
@@ -330,6 +332,8 @@ pub(super) struct LocalTransactions {
     /// By sequence number, the entries that have changed for observers.
     changes: BTreeMap<u64, Option<Tracked>>,
     next_sequence: u64,
+    /// Whether another member leads the node's gateway pool. Replicated entries are then held, not queued.
+    pub is_standby: bool,
 }
 
 impl TrackedTransactions for LocalTransactions {
@@ -612,6 +616,7 @@ impl LocalTransactions {
             delegation: None,
             was_sent: false,
             was_copied: false,
+            is_replicated: false,
             class,
         });
     }
@@ -671,6 +676,10 @@ impl LocalTransactions {
         let Some(entry) = self.entries.get_mut(id) else {
             return;
         };
+        let stage = match stage {
+            Stage::Queued if self.is_standby && entry.is_replicated => Stage::Held,
+            stage => stage,
+        };
         let visibility = entry.get_visibility();
         self.index.remove_entry(entry);
         if entry.stage.get_batch() != stage.get_batch() {
@@ -716,6 +725,12 @@ impl LocalTransactions {
     pub fn mark_overtakable(&mut self, id: &TransactionId) {
         if let Some(entry) = self.entries.get_mut(id) {
             entry.may_be_overtaken = true;
+        }
+    }
+
+    pub fn set_replicated(&mut self, id: &TransactionId) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.is_replicated = true;
         }
     }
 

@@ -34,6 +34,7 @@ mod fee_floor;
 mod fees;
 mod flow;
 mod forwarding;
+mod gateway_pool;
 mod id_index;
 mod lane;
 mod lifecycle;
@@ -94,6 +95,7 @@ pub use self::{
     fee_floor::FeeFloor,
     fees::STEPS_PER_BYTE,
     forwarding::EncodedTransaction,
+    gateway_pool::{GatewayPoolEvent, PoolChange},
     lane::HostLoad,
     message::MempoolMessage,
     pending::{
@@ -198,6 +200,7 @@ pub struct Mempool {
     stake_cache: ancestry::StakeCache,
     postponed: postponement::PostponedSubmissions,
     scripts: scripts::ScriptChecks,
+    gateway_pool: gateway_pool::GatewayPoolState,
 
     // How many of them it admits and releases.
     flow: AdmissionController,
@@ -256,6 +259,7 @@ impl Mempool {
             bundler: Bundler::new(node_key),
             pool: BundlePool::new(config.clone()),
             scripts: Default::default(),
+            gateway_pool: Default::default(),
             revalidated_epoch: config.get_epoch(config.get_slot(effects.now)),
             next_service_time: effects.now,
             next_backlog_time: effects.now,
@@ -386,6 +390,7 @@ impl Mempool {
     }
 
     pub fn handle_tick(&mut self, effects: &mut Effects, load: HostLoad) {
+        self.apply_pool_changes(effects);
         if effects.now < self.next_service_time {
             if self.is_release_due(effects) {
                 self.release_transactions(effects);

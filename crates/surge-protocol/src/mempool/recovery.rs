@@ -63,6 +63,8 @@ pub(super) struct StoredAdmissions {
     is_rereading: bool,
     /// Those that are loaded, but await their first verdict.
     pub unverified_ids: Vec<TransactionId>,
+    /// Those that a gateway pool has supplied, until all of them are written.
+    pub imported: Vec<Admission>,
 }
 
 impl StoredAdmissions {
@@ -122,6 +124,11 @@ impl StoredAdmissions {
 
     /// Whether a load is due or running.
     pub fn is_loading(&self) -> bool {
+        self.is_reading() || !self.imported.is_empty()
+    }
+
+    /// Like [`Self::is_loading`], without the imported admissions.
+    pub fn is_reading(&self) -> bool {
         self.load_job_count > 0 || !self.recovered_ids.is_empty()
     }
 }
@@ -227,6 +234,14 @@ impl Mempool {
         }
     }
 
+    /// Starts to read back the imported admissions, which must be written.
+    pub(super) fn load_imported(&mut self, effects: &mut Effects) {
+        let admissions = mem::take(&mut self.stored.imported);
+        self.gateway_pool.has_replicated_store |= !admissions.is_empty();
+        self.register_stored(effects, admissions);
+        self.load_admissions(effects);
+    }
+
     /// Passes the unconfirmed EBs that the previous run committed, which may have ancestors of its admissions.
     pub fn register_committed_ebs(&mut self, committed_ebs: CommittedEbs) {
         if self.stored.is_loading() {
@@ -246,6 +261,9 @@ impl Mempool {
         (self.local).insert_entry(transaction, admission.admitted_slot, rank, stage, deadline);
         // The record does not tell whether it was released.
         self.local.mark_sent(&admission.id);
+        if self.gateway_pool.has_replicated_store {
+            self.local.set_replicated(&admission.id);
+        }
     }
 
     /// Records that the store lacks the transactions of skipped blocks. It leaves every admission to

@@ -406,6 +406,7 @@ impl StateMachine for Node {
                 client,
                 transaction,
             } => self.handle_submission(id, client, transaction),
+            Event::GatewayPool(event) => self.mempool.handle_gateway_pool_event(effects, event),
             Event::JobFinished(result) => self.handle_job_result(result),
             Event::WorkerIdle(worker) => return effects.jobs.finish_job(now, worker),
             Event::Written(ticket) => {

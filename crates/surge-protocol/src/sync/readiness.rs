@@ -125,6 +125,7 @@ fn prevents_everything(problem: &Problem) -> bool {
             | Problem::HistoryConflict(..)
             | Problem::RestartStatementInvalid(_)
             | Problem::EventLoopStalled
+            | Problem::GatewayPoolUnavailable
     )
 }
 

@@ -9,6 +9,7 @@ mod copies;
 mod delegation;
 mod dependencies;
 mod feed;
+mod gateway_pool;
 mod known_issues;
 mod model;
 mod node;

@@ -12,7 +12,7 @@ use surge_crypto::ed25519;
 use surge_ledger::{Slot, TransactionBuilder, TransactionId, VerifiedTransaction};
 use surge_protocol::{
     mempool::{
-        FeeFloor, HostLoad, Mempool, MempoolMessage, MempoolSnapshot, PendingView,
+        FeeFloor, HostLoad, Mempool, MempoolMessage, MempoolSnapshot, PendingView, PoolChange,
         TransactionState, get_transaction_state,
     },
     testing::MemoryStore,
@@ -98,6 +98,7 @@ pub struct TestNode {
     pub sealed: Vec<Arc<VerifiedBundle>>,
     pub sent: Vec<(PeerId, MempoolMessage)>,
     pub answers: Vec<Result<(), SubmitError>>,
+    pub proposals: Vec<Vec<PoolChange>>,
     pub pending: PendingView,
     pub load: HostLoad,
     pub fee_floor: FeeFloor,
@@ -147,6 +148,7 @@ impl TestNode {
             sealed: Vec::new(),
             sent: Vec::new(),
             answers: Vec::new(),
+            proposals: Vec::new(),
             load: HostLoad::default(),
             fee_floor: FeeFloor::default(),
             is_disk_paused: false,
@@ -204,6 +206,7 @@ impl TestNode {
                     }
                 }
                 Some(Output::SubmitResult { result, .. }) => self.answers.push(result),
+                Some(Output::Propose { changes, .. }) => self.proposals.push(changes),
                 Some(Output::Send {
                     peer,
                     message: Message::Mempool(message),

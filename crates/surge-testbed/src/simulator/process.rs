@@ -411,6 +411,7 @@ impl Host<'_> {
             }
             Output::WriteSigningRecord(record) => process.signing_record = Some(record),
             Output::SubmitResult { id, result } => self.answer_submission(id, result),
+            Output::Propose { .. } => unreachable!("no simulated node joins a gateway pool"),
             Output::Restart => process.tasks.push(self.now, Task::Restart),
             Output::Notify(Notification::FeeFloorChanged(floor)) => process.fee_floor = floor,
             Output::Notify(notification) => self.handle_notification(notification),
