@@ -1,0 +1,31 @@
+//! Makes an operator's gateways act as one node. Start with [`Member`] and [`Host`].
+//!
+//! A submission takes these steps:
+//!
+//! 1. The member that received it finds the leader through a `barrier`, and sends it there.
+//! 2. The leader takes the `locks` of its inputs, and asks its [`Host`] for a decision. That changes nothing.
+//! 3. Raft commits the resulting changes to the `log` of a majority. The client gets its answer.
+//! 4. Each member's `applier` passes them to its host, which stores them.
+//!
+//! A query waits until its member has applied everything up to a barrier. The hosts' stores are the
+//! only snapshot. A member with an old or empty disk goes through `recovery` before it votes.
+//!
+//! The crate treats transactions and changes as opaque bytes, and has no socket.
+
+mod applier;
+mod barrier;
+mod host;
+mod locks;
+mod log;
+mod member;
+mod message;
+mod network;
+mod recovery;
+mod submission;
+mod supervisor;
+
+pub use host::{ChainPosition, Host, HostStatus, Refusal, Submission, Transport};
+pub use log::{LogDisk, LogFiles, LogRecord, WriteCallback};
+pub use member::{Member, MemberConfig, MemberReport};
+pub use message::{MemberId, Request, Response};
+pub use submission::SubmitFailure;
