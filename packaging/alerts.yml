@@ -117,6 +117,23 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The node is at its connection limit, and closes its clients' connections and streams.
+      - alert: SurgeSubscriptionsNearLimit
+        expr: surge_api_streams > 0.9 * surge_api_stream_limit
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The node has 90% of the subscriptions that it can hold. Raise its LimitNOFILE up to 70656, or add a gateway.
+      - alert: SurgeSubscriptionsSlow
+        expr: histogram_quantile(0.99, sum without (type) (rate(surge_api_subscription_delay_seconds_bucket[5m]))) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: More than 1% of the messages of subscriptions wait over 1 s for a core or for their readers.
+      - alert: SurgeSubscriptionsClosed
+        expr: sum without (cause) (increase(surge_api_subscription_closures_total[5m])) > 100
+        labels: { severity: warning }
+        annotations:
+          summary: The node has closed over 100 subscriptions in 5 minutes. surge_api_subscription_closures_total names the cause.
       - alert: SurgeHistoryIndexBehind
         expr: surge_confirmed_height - surge_history_index_height > 10
         for: 5m

@@ -29,7 +29,7 @@ use crate::types::MAX_STATUS_BATCH_COUNT;
 const BATCH_PATHS: [&str; 2] = ["/v1/transactions", "/v1/transactions/status"];
 
 /// The unit to which every limit applies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ClientId {
     Network(IpAddr),
     /// The hash of a configured token.

@@ -16,7 +16,9 @@ use serde::Serialize;
 
 use super::error::ApiError;
 use super::limits::RetainedBytes;
-use super::quota::{BodyKind, ClientQuota, Reservation, UNMETERED_BODY_BYTES, attach_reservation};
+use super::quota::{
+    BodyKind, ClientQuota, QuotaExhausted, Reservation, UNMETERED_BODY_BYTES, attach_reservation,
+};
 use super::state::QueryClass;
 
 /// A chunk takes no further element once it has this size.
@@ -49,8 +51,6 @@ impl LazyArray {
         }
     }
 }
-
-pub struct QuotaExhausted;
 
 /// A text whose first chunk is encoded.
 #[derive(Default)]

@@ -3,7 +3,8 @@
 //! A full table does not wait for a connection to close: it evicts the least recently used one of
 //! the client that has the most. Connections without a token are evicted first.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -40,46 +41,64 @@ struct Entries {
     by_client: HashMap<ClientId, BTreeMap<u64, Entry>>,
     next_sequence: u64,
     count: usize,
+    anonymous_count: usize,
+    /// The clients without and with a token. The last has the next connection to evict.
+    rankings: [BTreeSet<Rank>; 2],
 }
+
+/// A client's number of connections, and the sequence number of its least recently used one.
+type Rank = (usize, Reverse<u64>, ClientId);
 
 type EntryKey = (ClientId, u64);
 
 impl Entries {
-    fn insert(&mut self, client: ClientId, eviction: Eviction) -> EntryKey {
-        self.next_sequence += 1;
-        self.count += 1;
-        let connections = self.by_client.entry(client).or_default();
-        let evictable_at = Instant::now() + GRACE_PERIOD;
-        connections.insert(
-            self.next_sequence,
-            Entry {
-                eviction,
-                evictable_at,
-            },
+    /// Applies `change` to the connections of `client`, and updates the counts and its rank.
+    fn update_client<T>(
+        &mut self,
+        client: ClientId,
+        change: impl FnOnce(&mut BTreeMap<u64, Entry>) -> T,
+    ) -> T {
+        let get_rank =
+            |open: &BTreeMap<_, _>| Some((open.len(), Reverse(*open.keys().next()?), client));
+        let (connections, ranking) = (
+            self.by_client.entry(client).or_default(),
+            &mut self.rankings[usize::from(client.has_token())],
         );
-        (client, self.next_sequence)
-    }
-
-    fn remove(&mut self, (client, sequence): EntryKey) -> Option<Eviction> {
-        let connections = self.by_client.get_mut(&client)?;
-        let eviction = connections.remove(&sequence)?.eviction;
-        self.count -= 1;
+        let previous_count = connections.len();
+        if let Some(rank) = get_rank(connections) {
+            ranking.remove(&rank);
+        }
+        let result = change(connections);
+        ranking.extend(get_rank(connections));
+        self.count = self.count + connections.len() - previous_count;
+        if !client.has_token() {
+            self.anonymous_count = self.anonymous_count + connections.len() - previous_count;
+        }
         if connections.is_empty() {
             self.by_client.remove(&client);
         }
-        Some(eviction)
+        result
+    }
+
+    fn insert(&mut self, client: ClientId, eviction: Eviction) -> EntryKey {
+        self.next_sequence += 1;
+        let (sequence, evictable_at) = (self.next_sequence, Instant::now() + GRACE_PERIOD);
+        let entry = Entry {
+            eviction,
+            evictable_at,
+        };
+        self.update_client(client, |connections| connections.insert(sequence, entry));
+        (client, sequence)
+    }
+
+    fn remove(&mut self, (client, sequence): EntryKey) -> Option<Eviction> {
+        let entry = self.update_client(client, |connections| connections.remove(&sequence));
+        Some(entry?.eviction)
     }
 
     fn select_victim(&self, anonymous_reserve: usize) -> Option<EntryKey> {
-        let iter_clients = |has_token| {
-            let clients = self.by_client.iter();
-            clients.filter(move |(client, _)| client.has_token() == has_token)
-        };
-        let anonymous_count: usize = iter_clients(false).map(|(_, open)| open.len()).sum();
-        iter_clients(anonymous_count <= anonymous_reserve)
-            .filter_map(|(client, open)| Some((open.len(), (*client, *open.keys().next()?))))
-            .max_by_key(|&(count, (_, sequence))| (count, std::cmp::Reverse(sequence)))
-            .map(|(_, key)| key)
+        let ranking = &self.rankings[usize::from(self.anonymous_count <= anonymous_reserve)];
+        (ranking.last()).map(|&(_, Reverse(sequence), client)| (client, sequence))
     }
 }
 

@@ -78,11 +78,21 @@ impl Cursor {
         }
     }
 
+    /// Parses the id of an event, and moves it to the current era.
+    pub fn parse_resumed(text: &str, config: &ChainConfig) -> Result<Self, String> {
+        text.parse::<Self>()?.enter_era(config)
+    }
+
+    /// Returns whether `other` has the same tip and confirmed height.
+    pub fn has_position_of(&self, other: &Self) -> bool {
+        (self.confirmed_height, self.hash) == (other.confirmed_height, other.hash)
+    }
+
     /// Moves a client's cursor to the current era. Fails if a restart has undone a block that the
     /// client knows as confirmed, because no event can express that.
     pub fn enter_era(self, config: &ChainConfig) -> Result<Self, String> {
         let era_index = (config.find_era_index(self.era_id.unwrap_or(config.genesis_hash)))
-            .ok_or("Last-Event-ID is from after a restart that this node has not installed")?;
+            .ok_or("the position or Last-Event-ID is from after a restart that this node has not installed")?;
         let shared_height = config.find_last_shared_block(era_index).map(|shared| {
             // A block that precedes the client's era is not on its chain above that era's own restart block.
             let restarts = config.restarts().iter().take(era_index);
@@ -233,8 +243,9 @@ impl FromStr for Cursor {
             };
             (cursor.confirmed_height <= cursor.height).then_some(cursor)
         };
-        parse_parts(position.unwrap_or(text).splitn(4, '-'))
-            .ok_or_else(|| format!("Last-Event-ID `{text}` is not the id of an event"))
+        parse_parts(position.unwrap_or(text).splitn(4, '-')).ok_or_else(|| {
+            format!("the position or Last-Event-ID `{text}` is not that of an event")
+        })
     }
 }
 

@@ -113,23 +113,23 @@ impl From<SubmitError> for ApiError {
     }
 }
 
+impl From<ApiError> for ErrorBody {
+    fn from(error: ApiError) -> Self {
+        Self {
+            status_code: error.status.as_u16(),
+            error: error.status.canonical_reason().unwrap_or("Error").into(),
+            message: error.message,
+        }
+    }
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let body = ErrorBody {
-            status_code: self.status.as_u16(),
-            error: self.status.canonical_reason().unwrap_or("Error").into(),
-            message: self.message,
-        };
         let retry_after = self
             .retry_after_s
             .map(|seconds| [(header::RETRY_AFTER, seconds)]);
-        (
-            self.status,
-            retry_after,
-            Extension(body.clone()),
-            Json(body),
-        )
-            .into_response()
+        let (status, body) = (self.status, ErrorBody::from(self));
+        (status, retry_after, Extension(body.clone()), Json(body)).into_response()
     }
 }
 

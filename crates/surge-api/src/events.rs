@@ -23,7 +23,7 @@ use super::state::{ApiState, NodeView, QueryClass, to_unix_ms};
 use super::types::{BlockPoint, ChainEvent};
 
 /// Time for which one client's events are computed before other clients get a turn.
-const BATCH_DURATION: Duration = Duration::from_millis(5);
+pub const BATCH_DURATION: Duration = Duration::from_millis(5);
 /// Most events of one client that are in memory.
 const MAX_BATCH_COUNT: usize = 64;
 pub const STREAM_HEADERS: [(&str, &str); 3] = [
@@ -223,8 +223,8 @@ pub async fn stream_events<F: EventFormat>(
     format: F,
 ) -> ApiResult<Response> {
     let last_id = headers.get("last-event-id").filter(|id| !id.is_empty());
-    let resumed = last_id.map(|id| String::from_utf8_lossy(id.as_bytes()).parse::<Cursor>());
-    let resumed = resumed.map(|cursor| cursor?.enter_era(&state.config));
+    let resumed = last_id
+        .map(|id| Cursor::parse_resumed(&String::from_utf8_lossy(id.as_bytes()), &state.config));
     let resumed = resumed.transpose().map_err(ApiError::bad_request)?;
     let find_start = move |state: &ApiState| {
         let chain = Chain::new(state, state.get_view())?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use surge_crypto::Hash28;
-use surge_ledger::{AssetId, Output};
+use surge_ledger::{AssetId, Output, VerifiedTransaction};
 use utoipa::{IntoParams, ToSchema};
 
 use super::ApiState;
@@ -14,7 +14,7 @@ use super::owner::parse_owner;
 use super::quantity::{self, Quantity};
 use super::scripts::get_inline_datum;
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct FilterQuery {
     /// Comma-separated addresses, stake addresses, and payment credentials (`addr_vkh`, `script`).
@@ -32,9 +32,9 @@ pub struct FilterQuery {
 #[derive(Default, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct FeedFilter {
-    addresses: Vec<String>,
-    assets: Vec<String>,
-    policies: Vec<String>,
+    pub addresses: Vec<String>,
+    pub assets: Vec<String>,
+    pub policies: Vec<String>,
 }
 
 /// An output in an event of a feed.
@@ -55,7 +55,18 @@ pub struct FeedOutput {
     pub reference_script_hash: Option<surge_crypto::Hash28>,
 }
 
+/// Returns the outputs that `transaction` spends, as `id#index`.
+pub fn list_inputs(transaction: &VerifiedTransaction) -> Vec<String> {
+    Vec::from_iter(transaction.inputs().iter().map(ToString::to_string))
+}
+
 impl FeedOutput {
+    pub(super) fn list_outputs(transaction: &VerifiedTransaction) -> Vec<Self> {
+        (transaction.iter_outputs())
+            .map(|(reference, output)| Self::new(reference.index, &output.to_output()))
+            .collect()
+    }
+
     pub(super) fn new(index: u16, output: &Output) -> Self {
         let assets = output.value().assets.into_iter();
         Self {

@@ -44,6 +44,7 @@ mod pending_outputs;
 mod price;
 mod proxy;
 mod quantity;
+mod query_threads;
 mod quota;
 mod rate_limit;
 mod reactor;
@@ -52,6 +53,8 @@ mod scripts;
 mod server;
 mod state;
 mod submit;
+mod subscriptions;
+mod term_index;
 #[cfg(test)]
 mod testing;
 mod transaction_status;

@@ -2,7 +2,7 @@
 //! cannot create labels.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::{MatchedPath, Request, State};
@@ -14,11 +14,10 @@ use prometheus::{HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec,
 use surge_runtime::metrics::Metrics;
 
 use super::ApiState;
+use super::subscriptions::CloseCause;
 
 /// The label of a request that matches no route.
 pub const UNKNOWN_ROUTE: &str = "unknown";
-/// The label of the handshakes and connections of Ogmios.
-pub const WEBSOCKET_ROUTE: &str = "websocket";
 
 pub struct ApiMetrics {
     requests: IntCounterVec,
@@ -26,6 +25,10 @@ pub struct ApiMetrics {
     streams: IntGaugeVec,
     connections: IntGauge,
     pub evicted_connections: IntCounter,
+    stream_limits: IntGaugeVec,
+    pub subscribed_terms: IntGauge,
+    subscription_delay_seconds: HistogramVec,
+    subscription_closures: IntCounterVec,
     /// Has no sample until the node has a history index.
     history_index_height: IntGaugeVec,
 }
@@ -48,7 +51,12 @@ impl Drop for GaugeGuard {
 
 impl ApiMetrics {
     pub fn new(metrics: &Metrics) -> Self {
-        Self::register(metrics).expect("metric names are valid and distinct constants")
+        let own = Self::register(metrics).expect("metric names are valid and distinct constants");
+        // Without a sample of 0, an alert would miss the first increase.
+        for cause in CloseCause::ALL {
+            (own.subscription_closures).with_label_values(&[<&str>::from(cause)]);
+        }
+        own
     }
 
     fn register(metrics: &Metrics) -> prometheus::Result<Self> {
@@ -76,6 +84,27 @@ impl ApiMetrics {
                 "surge_api_evicted_connections_total",
                 "Connections that the node closed because it had too many",
             )?)?,
+            stream_limits: add_gauges(
+                "surge_api_stream_limit",
+                "Most open WebSockets that the limit on file descriptors allows",
+                &["route"],
+            )?,
+            subscribed_terms: metrics.register(IntGauge::new(
+                "surge_api_subscribed_addresses",
+                "Distinct addresses, assets and policies of all subscriptions",
+            )?)?,
+            subscription_delay_seconds: metrics.register_durations(
+                "surge_api_subscription_delay_seconds",
+                "Time from the routing of a subscription's message until its socket has accepted it",
+                "type",
+            )?,
+            subscription_closures: metrics.register(IntCounterVec::new(
+                Opts::new(
+                    "surge_api_subscription_closures_total",
+                    "Subscriptions that the node closed because it could not deliver their events",
+                ),
+                &["cause"],
+            )?)?,
             history_index_height: add_gauges(
                 "surge_history_index_height",
                 "The newest confirmed block in the history index",
@@ -93,6 +122,18 @@ impl ApiMetrics {
             let durations = self.request_seconds.with_label_values(&[route]);
             durations.observe(start.elapsed().as_secs_f64());
         }
+    }
+
+    pub fn record_subscription_event(&self, kind: &str, delay: Duration) {
+        (self.subscription_delay_seconds.with_label_values(&[kind])).observe(delay.as_secs_f64());
+    }
+
+    pub fn record_subscription_closure(&self, cause: &str) {
+        self.subscription_closures.with_label_values(&[cause]).inc();
+    }
+
+    pub fn set_stream_limit(&self, route: &str, limit: usize) {
+        (self.stream_limits.with_label_values(&[route])).set(limit as i64);
     }
 
     pub fn count_connection(&self) -> GaugeGuard {

@@ -24,6 +24,7 @@ const PUBLIC_PREFIXES: &[&str] = &[
     "/v1/pools/",
     "/v1/stake",
     "/v1/status",
+    "/v1/subscriptions",
     "/v1/timing",
     "/v1/transactions",
 ];

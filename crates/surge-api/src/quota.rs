@@ -6,10 +6,11 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use surge_ledger::MAX_TRANSACTION_BYTES;
-use tokio::sync::{OwnedMutexGuard, Semaphore, watch};
+use tokio::sync::{OwnedMutexGuard, watch};
 
 use super::access::ClientId;
 use super::error::ApiResult;
+use super::query_threads::QueryThreads;
 use super::state::QueryClass;
 
 /// A body up to this size, such as one transaction, needs no quota: the connection limit bounds it.
@@ -42,18 +43,16 @@ struct Usage {
 struct Quota {
     max_bytes: usize,
     usage: watch::Sender<Usage>,
-    threads: [Arc<Semaphore>; QueryClass::COUNT],
     /// The queue of [`ClientQuota::wait_for_retry`].
     retry_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Quota {
-    fn new(max_bytes: usize, thread_count: usize) -> Arc<Self> {
+    fn new(max_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
             max_bytes,
             usage: watch::Sender::default(),
             retry_lock: Arc::default(),
-            threads: std::array::from_fn(|_| Arc::new(Semaphore::new(thread_count))),
         })
     }
 
@@ -65,19 +64,35 @@ impl Quota {
     }
 }
 
+/// What the clients of one group share.
+struct Group {
+    quota: Arc<Quota>,
+    threads: [Arc<QueryThreads>; QueryClass::COUNT],
+}
+
+impl Group {
+    fn new(max_bytes: usize, thread_count: usize, client_thread_count: usize) -> Arc<Self> {
+        Arc::new(Self {
+            quota: Quota::new(max_bytes),
+            threads: std::array::from_fn(|_| QueryThreads::new(thread_count, client_thread_count)),
+        })
+    }
+}
+
 pub struct ClientQuotas {
     by_client: Mutex<HashMap<ClientId, Weak<Quota>>>,
-    anonymous: Arc<Quota>,
-    tokens: Arc<Quota>,
+    anonymous: Arc<Group>,
+    tokens: Arc<Group>,
 }
 
 impl ClientQuotas {
     pub fn new() -> Self {
         let thread_count = GROUP_CLIENT_COUNT * CLIENT_THREAD_COUNT;
+        let create_group = |max_bytes| Group::new(max_bytes, thread_count, CLIENT_THREAD_COUNT);
         Self {
             by_client: Mutex::default(),
-            anonymous: Quota::new(GROUP_CLIENT_COUNT * CLIENT_BUFFER_BYTES, thread_count),
-            tokens: Quota::new(usize::MAX, thread_count),
+            anonymous: create_group(GROUP_CLIENT_COUNT * CLIENT_BUFFER_BYTES),
+            tokens: create_group(usize::MAX),
         }
     }
 
@@ -91,7 +106,7 @@ impl ClientQuotas {
         let entry = by_client.entry(client).or_default();
         let own = entry
             .upgrade()
-            .unwrap_or_else(|| Quota::new(CLIENT_BUFFER_BYTES, CLIENT_THREAD_COUNT));
+            .unwrap_or_else(|| Quota::new(CLIENT_BUFFER_BYTES));
         *entry = Arc::downgrade(&own);
         let group = match client.has_token() {
             true => self.tokens.clone(),
@@ -105,14 +120,16 @@ impl ClientQuotas {
 #[derive(Clone)]
 pub struct ClientQuota {
     own: Arc<Quota>,
-    group: Arc<Quota>,
+    group: Arc<Group>,
 }
 
 impl ClientQuota {
     /// Returns a quota of `thread_count` threads in each class, which no client shares.
     pub fn with_thread_count(thread_count: usize) -> Self {
-        let [own, group] = [(); 2].map(|()| Quota::new(usize::MAX, thread_count));
-        Self { own, group }
+        Self {
+            own: Quota::new(usize::MAX),
+            group: Group::new(usize::MAX, thread_count, thread_count),
+        }
     }
 
     /// Runs `task` on a blocking thread of `class`. A client queues for its own threads first, so it
@@ -122,29 +139,23 @@ impl ClientQuota {
         class: QueryClass,
         task: impl FnOnce() -> T + Send + 'static,
     ) -> ApiResult<T> {
-        let acquire_thread = |quota: &Quota| quota.threads[class as usize].clone().acquire_owned();
-        let permits = [
-            acquire_thread(&self.own).await,
-            acquire_thread(&self.group).await,
-        ];
-        let handle = tokio::task::spawn_blocking({
-            let quota = self.clone();
-            move || {
-                // The task owns them, because it outlives a request whose client disconnects.
-                let _retained = (permits, quota);
-                task()
-            }
-        });
-        Ok(handle.await?)
+        let own = self.own.clone();
+        let client_key = Arc::as_ptr(&own).addr();
+        let task = move || {
+            // The task outlives a request whose client disconnects, and must keep `client_key` valid.
+            let _retained = own;
+            task()
+        };
+        (self.group.threads[class as usize].run_task(client_key, task)).await
     }
 
     /// Counts `byte_count` against the quota until the result is dropped, unless the quota is exhausted.
     pub fn try_reserve(&self, kind: BodyKind, byte_count: usize) -> Option<Reservation> {
         let mut is_reserved = false;
         self.own.usage.send_if_modified(|own| {
-            self.group.usage.send_if_modified(|group| {
+            self.group.quota.usage.send_if_modified(|group| {
                 is_reserved =
-                    self.own.has_capacity(own, kind) && self.group.has_capacity(group, kind);
+                    self.own.has_capacity(own, kind) && self.group.quota.has_capacity(group, kind);
                 if is_reserved {
                     change_usage([own, group], kind, byte_count, usize::strict_add);
                 }
@@ -170,7 +181,7 @@ impl ClientQuota {
 
     /// Waits until [`Self::try_reserve`] may succeed.
     pub async fn wait_for_capacity(&self, kind: BodyKind) {
-        for quota in [&self.own, &self.group] {
+        for quota in [&self.own, &self.group.quota] {
             let mut receiver = quota.usage.subscribe();
             drop(
                 receiver
@@ -196,6 +207,8 @@ fn change_usage(
     }
 }
 
+pub struct QuotaExhausted;
+
 /// Holds a part of a client's memory quota until it is dropped.
 pub struct Reservation {
     quota: ClientQuota,
@@ -206,7 +219,7 @@ pub struct Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.quota.own.usage.send_modify(|own| {
-            self.quota.group.usage.send_modify(|group| {
+            self.quota.group.quota.usage.send_modify(|group| {
                 change_usage([own, group], self.kind, self.byte_count, usize::strict_sub)
             })
         });

@@ -17,20 +17,26 @@ thread_local! {
     static SUSPENSION_DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
-pub fn build_runtime() -> io::Result<Runtime> {
-    Builder::new_multi_thread()
-        .worker_threads(1)
+pub fn configure_runtime(thread_name: &str, thread_count: usize) -> Builder {
+    let mut builder = Builder::new_multi_thread();
+    builder
+        .worker_threads(thread_count)
         .on_thread_start(|| surge_storage::lower_thread_priority(WorkerPool::API_NICE_VALUE))
+        // Idle threads take turns, so those of one burst would stay, each with cold caches.
+        .thread_keep_alive(3 * TICK_INTERVAL)
+        .thread_name(thread_name)
+        .enable_all();
+    builder
+}
+
+pub fn build_runtime() -> io::Result<Runtime> {
+    configure_runtime("api", 1)
         .on_thread_park(|| {
             let now = Some(Instant::now());
             if COALESCING_DEADLINE.get() > now && SUSPENSION_DEADLINE.get() <= now {
                 thread::sleep(COALESCING_DELAY);
             }
         })
-        // Idle threads take turns, so those of one burst would stay, each with cold caches.
-        .thread_keep_alive(3 * TICK_INTERVAL)
-        .thread_name("api")
-        .enable_all()
         .build()
 }
 

@@ -20,6 +20,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::RwLock;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -28,17 +29,18 @@ use super::access::{AccessControl, Client, run_authorized};
 use super::base_url::{BaseUrlOptions, extract_options};
 use super::connections::{Connection, ConnectionTable, MAX_CLOSING_COUNT};
 use super::error::{ApiError, ApiResult};
-use super::metrics::WEBSOCKET_ROUTE;
 use super::ogmios::{self, Caller};
 use super::quota::ClientQuotas;
 use super::submit::{SubmissionFastPath, Submitter};
-use super::websocket::{WebSocketContext, accept_websocket, is_upgrade};
-use super::{ApiConfig, ApiState, history, outputs, pending, pending_feed, routes};
+use super::websocket::{SocketProfile, WebSocketContext, accept_websocket, is_upgrade};
+use super::{ApiConfig, ApiState, history, outputs, pending, pending_feed, routes, subscriptions};
 
 /// Most open connections. One with an unanswered request takes 27 kB.
 const MAX_CONNECTION_COUNT: u64 = 4_096;
+/// Most WebSockets of subscriptions. They have a table of their own, so no burst of requests evicts them.
+const MAX_SUBSCRIPTION_COUNT: u64 = 65_536;
 /// File descriptors that clients must leave to the store, the peer transport and closing connections.
-const RESERVED_DESCRIPTOR_COUNT: u64 = 512 + MAX_CLOSING_COUNT as u64;
+const RESERVED_DESCRIPTOR_COUNT: u64 = 512 + 2 * MAX_CLOSING_COUNT as u64;
 /// Closes a connection that is idle or sends its headers too slowly.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// Closes a connection whose client reads nothing of a response.
@@ -59,11 +61,15 @@ pub async fn serve(
     state: Arc<ApiState>,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let descriptor_limit =
-        rlimit::increase_nofile_limit(MAX_CONNECTION_COUNT + RESERVED_DESCRIPTOR_COUNT)?;
-    let connection_limit = descriptor_limit
-        .saturating_sub(RESERVED_DESCRIPTOR_COUNT)
-        .clamp(16, MAX_CONNECTION_COUNT);
+    let descriptor_limit = rlimit::increase_nofile_limit(
+        MAX_CONNECTION_COUNT + MAX_SUBSCRIPTION_COUNT + RESERVED_DESCRIPTOR_COUNT,
+    )?;
+    let available_count = descriptor_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+    let connection_limit = (available_count - available_count / 8).clamp(16, MAX_CONNECTION_COUNT);
+    let subscription_limit =
+        (available_count.saturating_sub(connection_limit)).clamp(16, MAX_SUBSCRIPTION_COUNT);
+    let subscription_route = subscriptions::SOCKET_PROFILE.route;
+    (state.api_metrics).set_stream_limit(subscription_route, subscription_limit as usize);
     let access = Arc::new(RwLock::new(AccessControl::new(&config.borrow_and_update())));
     // A burst of connections must not overflow the accept queue: a dropped SYN costs a second.
     rustix::net::listen(&listener, MAX_CONNECTION_COUNT as i32)?;
@@ -77,6 +83,7 @@ pub async fn serve(
             quotas.clone(),
         )),
         state: state.clone(),
+        subscription_table: ConnectionTable::new(subscription_limit as usize),
         is_stopping: watch::Sender::default(),
         fast_path: SubmissionFastPath {
             submitter,
@@ -90,7 +97,11 @@ pub async fn serve(
     tasks.spawn(outputs::maintain_indexes(state.clone()));
     tasks.spawn(pending::refresh_view(state.clone()));
     tasks.spawn(pending_feed::serve_subscribers(state.clone()));
-    tasks.spawn(log_evictions(state.clone(), connection_limit));
+    tasks.spawn(log_evictions(
+        state.clone(),
+        connection_limit,
+        subscription_limit,
+    ));
     tasks.spawn(async move {
         loop {
             tokio::select! {
@@ -117,7 +128,7 @@ pub async fn serve(
     Ok(())
 }
 
-async fn log_evictions(state: Arc<ApiState>, connection_limit: u64) {
+async fn log_evictions(state: Arc<ApiState>, connection_limit: u64, subscription_limit: u64) {
     let counter = &state.api_metrics.evicted_connections;
     loop {
         let previous_count = counter.get();
@@ -127,6 +138,7 @@ async fn log_evictions(state: Arc<ApiState>, connection_limit: u64) {
             tracing::warn!(
                 count,
                 connection_limit,
+                subscription_limit,
                 "closed API connections to admit new ones"
             );
         }
@@ -137,6 +149,7 @@ struct RequestHandler {
     router: TowerToHyperService<Router>,
     fast_path: SubmissionFastPath,
     state: Arc<ApiState>,
+    subscription_table: Arc<ConnectionTable>,
     /// Each connection has a receiver until it ends.
     is_stopping: watch::Sender<bool>,
 }
@@ -153,7 +166,17 @@ impl RequestHandler {
             let accept_socket =
                 async |client, request| self.accept_ogmios_socket(client, request).into_response();
             (
-                WEBSOCKET_ROUTE,
+                ogmios::SOCKET_PROFILE.route,
+                run_authorized(&self.fast_path.access, request, accept_socket).await,
+            )
+        } else if request.uri().path() == subscriptions::SOCKET_PROFILE.route
+            && is_upgrade(&request)
+        {
+            let accept_socket = async |client, request| {
+                (self.accept_subscription_socket(client, request).await).into_response()
+            };
+            (
+                subscriptions::SOCKET_PROFILE.route,
                 run_authorized(&self.fast_path.access, request, accept_socket).await,
             )
         } else {
@@ -175,16 +198,56 @@ impl RequestHandler {
             quota: self.fast_path.quotas.get_quota(client.id),
             client: client.clone(),
         };
-        let context = WebSocketContext {
+        let connection = get_connection(&request).clone();
+        let context = self.create_socket_context(ogmios::SOCKET_PROFILE, connection, client);
+        let serve_socket = |reader, writer| ogmios::serve_socket(caller, reader, writer);
+        accept_websocket(request, &Handle::current(), context, serve_socket)
+    }
+
+    async fn accept_subscription_socket(
+        &self,
+        client: Client,
+        request: Request,
+    ) -> ApiResult<Response> {
+        if let Some(query) = request.uri().query().filter(|query| !query.is_empty()) {
+            return Err(ApiError::bad_request(format!(
+                "unknown query `{query}`; send the addresses in a `subscribe` message"
+            )));
+        }
+        // A load balancer can then try another node.
+        pending_feed::check_availability(&self.state)?;
+        let address = get_connection(&request).address;
+        let connection = self.subscription_table.insert(address).await;
+        connection.record_request(client.id);
+        let context =
+            self.create_socket_context(subscriptions::SOCKET_PROFILE, connection, client.clone());
+        let (state, quota) = (self.state.clone(), context.quota.clone());
+        let serve_socket =
+            |reader, writer| subscriptions::serve_socket(state, client, quota, reader, writer);
+        let runtime = subscriptions::get_runtime()?;
+        accept_websocket(request, runtime.handle(), context, serve_socket)
+    }
+
+    fn create_socket_context(
+        &self,
+        profile: SocketProfile,
+        connection: Arc<Connection>,
+        client: Client,
+    ) -> WebSocketContext {
+        WebSocketContext {
+            profile,
+            connection,
             access: self.fast_path.access.clone(),
+            quota: self.fast_path.quotas.get_quota(client.id),
             client,
-            quota: caller.quota.clone(),
             state: self.state.clone(),
             is_stopping: self.is_stopping.subscribe(),
-        };
-        let serve_socket = |reader, writer| ogmios::serve_socket(caller, reader, writer);
-        accept_websocket(request, context, serve_socket)
+        }
     }
+}
+
+fn get_connection(request: &Request) -> &Arc<Connection> {
+    (request.extensions().get()).expect("the server attaches the connection to every request")
 }
 
 async fn accept_connections(

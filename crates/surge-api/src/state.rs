@@ -32,6 +32,7 @@ use super::metrics::ApiMetrics;
 use super::output_lists::OutputLists;
 use super::pending::PendingTransactions;
 use super::quota::{CLIENT_QUOTA, ClientQuota};
+use super::subscriptions::SubscriptionHub;
 
 /// Most lookups for submissions that run at once.
 const SUBMISSION_THREAD_COUNT: usize = 4;
@@ -78,6 +79,7 @@ pub struct ApiState {
     pub(super) indexer: Indexer,
     pub(super) block_totals: BlockTotals,
     pub(super) pending: PendingTransactions,
+    pub(super) subscriptions: SubscriptionHub,
     pub(super) fee_floor: Mutex<FeeFloor>,
     pub(super) output_lists: OutputLists,
     pub(super) history_spans: SpanCache,
@@ -124,6 +126,7 @@ impl ApiState {
             activity: Mutex::default(),
             indexer: Indexer::new(confirmed),
             block_totals: BlockTotals::default(),
+            subscriptions: SubscriptionHub::default(),
             fee_floor: Mutex::default(),
             output_lists: OutputLists::default(),
             history_spans: SpanCache::default(),

@@ -4,7 +4,7 @@
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use parking_lot::RwLock;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::runtime::Handle;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::WebSocketStream;
@@ -33,29 +34,54 @@ use super::access::{AccessControl, Client, wait_for_revocation};
 use super::connections::Connection;
 use super::error::{ApiError, ApiResult};
 use super::limits::MAX_REQUEST_BYTES;
-use super::metrics::WEBSOCKET_ROUTE;
-use super::quota::{BodyKind, ClientQuota, Reservation, UNMETERED_BODY_BYTES};
+use super::quota::{BodyKind, ClientQuota, Reservation};
 
-const READ_BUFFER_BYTES: usize = 4 << 10;
-/// A message up to this size, such as one transaction in hexadecimal, needs no quota.
-const UNMETERED_MESSAGE_BYTES: usize = 2 * UNMETERED_BODY_BYTES + 2 * READ_BUFFER_BYTES;
 /// The header and the mask of a client's control frame.
 const CONTROL_HEADER_BYTES: usize = 6;
 /// Shorter than the idle timeouts of common proxies. A ping also detects a dead client.
 const PING_INTERVAL: Duration = Duration::from_secs(25);
 /// Time for which a close frame waits for a client that does not read.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a client that is behind, and must read its backlog to get the reason.
+const BACKLOG_CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CLOSE_REASON_BYTES: usize = 123;
 
 type Socket = WebSocketStream<MeteredStream>;
 
+/// What distinguishes one kind of WebSocket.
+#[derive(Clone, Copy)]
+pub struct SocketProfile {
+    /// The label of its metrics.
+    pub route: &'static str,
+    pub read_buffer_bytes: usize,
+    /// A message up to this size needs no quota.
+    pub unmetered_message_bytes: usize,
+}
+
 /// Why a WebSocket ends.
-pub struct Closure(CloseFrame);
+pub struct Closure {
+    frame: CloseFrame,
+    has_backlog: bool,
+}
 
 impl Closure {
     fn new(code: CloseCode, reason: &str) -> Self {
         let reason = reason[..reason.floor_char_boundary(MAX_CLOSE_REASON_BYTES)].into();
-        Self(CloseFrame { code, reason })
+        Self {
+            frame: CloseFrame { code, reason },
+            has_backlog: false,
+        }
+    }
+
+    pub fn from_unavailability(reason: &str) -> Self {
+        Self::new(CloseCode::Again, reason)
+    }
+
+    pub fn from_backlog(reason: &str) -> Self {
+        Self {
+            has_backlog: true,
+            ..Self::from_unavailability(reason)
+        }
     }
 
     pub fn from_failure(reason: &str) -> Self {
@@ -77,6 +103,8 @@ impl From<Error> for Closure {
 
 /// What a WebSocket shares with the server.
 pub struct WebSocketContext {
+    pub profile: SocketProfile,
+    pub connection: Arc<Connection>,
     pub state: Arc<ApiState>,
     pub access: Arc<RwLock<AccessControl>>,
     pub client: Client,
@@ -89,20 +117,19 @@ pub fn is_upgrade(request: &Request) -> bool {
         .is_some_and(|protocol| protocol.as_bytes().eq_ignore_ascii_case(b"websocket"))
 }
 
-/// Answers the handshake `request`, and runs `serve_socket` in a task of its own.
+/// Answers the handshake `request`, and runs `serve_socket` in a task of `runtime`.
 pub fn accept_websocket<F: Future<Output = Closure> + Send>(
-    mut request: Request,
+    request: Request,
+    runtime: &Handle,
     context: WebSocketContext,
     serve_socket: impl FnOnce(MessageReader, MessageWriter) -> F + Send + 'static,
 ) -> ApiResult<Response> {
     let response = create_response_with_body(&request, Body::empty)
         .map_err(|error| ApiError::bad_request(format!("invalid WebSocket handshake: {error}")))?;
-    let connection = (request.extensions_mut().remove::<Arc<Connection>>())
-        .expect("the server attaches the connection to every request");
     let upgrade = hyper::upgrade::on(request);
-    tokio::spawn(async move {
+    runtime.spawn(async move {
         if let Ok(stream) = upgrade.await {
-            run_socket(stream, connection, context, serve_socket).await;
+            run_socket(stream, context, serve_socket).await;
         }
     });
     Ok(response)
@@ -110,24 +137,24 @@ pub fn accept_websocket<F: Future<Output = Closure> + Send>(
 
 async fn run_socket<F: Future<Output = Closure>>(
     stream: Upgraded,
-    connection: Arc<Connection>,
     mut context: WebSocketContext,
     serve_socket: impl FnOnce(MessageReader, MessageWriter) -> F,
 ) {
-    let metrics = &context.state.api_metrics;
+    let (metrics, connection) = (&context.state.api_metrics, context.connection);
     let _guards = [
         metrics.count_connection(),
-        metrics.count_stream(WEBSOCKET_ROUTE),
+        metrics.count_stream(context.profile.route),
     ];
     let buffered_bytes = Arc::new(AtomicUsize::new(0));
     let stream = MeteredStream {
         stream: TokioIo::new(stream),
         quota: context.quota,
         buffered_bytes: buffered_bytes.clone(),
+        unit_bytes: context.profile.unmetered_message_bytes,
         reservations: Vec::new(),
     };
     let config = WebSocketConfig::default()
-        .read_buffer_size(READ_BUFFER_BYTES)
+        .read_buffer_size(context.profile.read_buffer_bytes)
         .write_buffer_size(0)
         .max_frame_size(Some(MAX_REQUEST_BYTES))
         .max_message_size(Some(MAX_REQUEST_BYTES));
@@ -135,8 +162,10 @@ async fn run_socket<F: Future<Output = Closure>>(
         .await
         .split();
     let writer = MessageWriter(Arc::new(Mutex::new(sink)));
+    let (messages, expects_pong) = (Arc::new(Mutex::new(messages)), Arc::default());
     let reader = MessageReader {
-        messages,
+        messages: messages.clone(),
+        expects_pong: Arc::clone(&expects_pong),
         buffered_bytes,
         connection: connection.clone(),
         access: context.access.clone(),
@@ -144,7 +173,7 @@ async fn run_socket<F: Future<Output = Closure>>(
     };
     let closure = tokio::select! {
         closure = serve_socket(reader, writer.clone()) => closure,
-        closure = writer.send_pings() => closure,
+        closure = writer.send_pings(&expects_pong) => closure,
         () = connection.wait_for_eviction() => {
             metrics.evicted_connections.inc();
             Closure::new(CloseCode::Again, "evicted from the full connection table")
@@ -157,14 +186,27 @@ async fn run_socket<F: Future<Output = Closure>>(
     let mut sink = writer.0.lock().await;
     let close_socket = async {
         // After the client's close frame, this fails, and the flush sends the reply.
-        drop(sink.send(Message::Close(Some(closure.0))).await);
+        drop(sink.send(Message::Close(Some(closure.frame))).await);
         sink.flush().await
     };
-    drop(timeout(CLOSE_TIMEOUT, close_socket).await);
+    if !closure.has_backlog {
+        return drop(timeout(CLOSE_TIMEOUT, close_socket).await);
+    }
+    // A pong to a closed socket would reset the connection before the client has read the reason.
+    let wait_for_reply = async {
+        drop(close_socket.await);
+        while let Some(Ok(_)) = messages.lock().await.next().await {}
+    };
+    tokio::select! {
+        _ = Box::pin(timeout(BACKLOG_CLOSE_TIMEOUT, wait_for_reply)) => {}
+        () = connection.wait_for_eviction() => {}
+        _ = context.is_stopping.wait_for(|is_stopping| *is_stopping).map(drop) => {}
+    }
 }
 
 pub struct MessageReader {
-    messages: SplitStream<Socket>,
+    messages: Arc<Mutex<SplitStream<Socket>>>,
+    expects_pong: Arc<AtomicBool>,
     buffered_bytes: Arc<AtomicUsize>,
     connection: Arc<Connection>,
     access: Arc<RwLock<AccessControl>>,
@@ -172,17 +214,25 @@ pub struct MessageReader {
 }
 
 impl MessageReader {
+    /// Returns the client, with its rate limit at the last message.
+    pub fn get_client(&self) -> Client {
+        self.client.clone()
+    }
+
     /// Returns the next text or binary message. Each counts as a request, and waits for the
     /// client's rate limit: clients pipeline their requests, and rarely repeat a refused one.
     pub async fn read_message(&mut self) -> Result<Bytes, Closure> {
         loop {
-            let message = match self.messages.try_next().await? {
+            let message = match self.messages.lock().await.try_next().await? {
                 None | Some(Message::Close(_)) => return Err(Closure::new(CloseCode::Normal, "")),
                 Some(message) => message,
             };
             self.connection.record_request(self.client.id);
             self.access.read().refresh_client(&mut self.client);
-            self.client.wait_for_rate_limit().await;
+            // The idle sockets of one token would otherwise use up its rate limit.
+            if !(message.is_pong() && self.expects_pong.swap(false, Ordering::Relaxed)) {
+                self.client.wait_for_rate_limit().await;
+            }
             if message.is_text() || message.is_binary() {
                 self.buffered_bytes.store(0, Ordering::Relaxed);
                 return Ok(message.into_data());
@@ -217,9 +267,10 @@ impl MessageWriter {
         Ok(())
     }
 
-    async fn send_pings(&self) -> Closure {
+    async fn send_pings(&self, expects_pong: &AtomicBool) -> Closure {
         loop {
             sleep(PING_INTERVAL).await;
+            expects_pong.store(true, Ordering::Relaxed);
             if let Err(error) = self.0.lock().await.send(Message::Ping(Bytes::new())).await {
                 return error.into();
             }
@@ -233,7 +284,8 @@ struct MeteredStream {
     quota: ClientQuota,
     /// The bytes that have been read since the last whole message.
     buffered_bytes: Arc<AtomicUsize>,
-    /// Each has [`UNMETERED_MESSAGE_BYTES`].
+    /// The size that needs no quota, and that of each reservation.
+    unit_bytes: usize,
     reservations: Vec<Reservation>,
 }
 
@@ -247,9 +299,9 @@ impl AsyncRead for MeteredStream {
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         let read_bytes = buffer.filled().len() - previous_length;
         let byte_count = self.buffered_bytes.fetch_add(read_bytes, Ordering::Relaxed) + read_bytes;
-        while self.reservations.len() < byte_count / UNMETERED_MESSAGE_BYTES {
+        while self.reservations.len() < byte_count / self.unit_bytes {
             let reservation = (self.quota)
-                .try_reserve(BodyKind::Request, UNMETERED_MESSAGE_BYTES)
+                .try_reserve(BodyKind::Request, self.unit_bytes)
                 .ok_or_else(|| io::Error::other("too many large messages are in progress"))?;
             self.reservations.push(reservation);
         }

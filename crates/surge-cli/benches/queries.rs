@@ -5,9 +5,10 @@
 //! adoption. Requests are open loop: a latency runs from the scheduled time, whatever earlier
 //! requests are doing.
 
+mod devnet;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -21,12 +22,12 @@ use surge_ledger::{
     Address, BuiltTransaction, LedgerParameters, Output, OutputReference, TransactionBuilder,
     TransactionId, Value,
 };
-use surge_testbed::devnet::DevnetManifest;
-use surge_testbed::key_file::{KeyRole, read_signing_key};
 use surge_testbed::{driver::NodeApi, report::Percentiles};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
+
+use self::devnet::Devnet;
 
 const OUTPUT_COUNT: usize = 100_000;
 const OUTPUTS_PER_SPLIT: usize = 400;
@@ -46,18 +47,6 @@ struct Arguments {
     /// Passed by `cargo bench`.
     #[arg(long, hide = true)]
     bench: bool,
-}
-
-/// Its nodes end with it.
-struct Devnet(Child);
-
-impl Drop for Devnet {
-    fn drop(&mut self) {
-        self.0
-            .kill()
-            .and_then(|()| self.0.wait())
-            .expect("the devnet stops");
-    }
 }
 
 struct Wallet {
@@ -98,23 +87,16 @@ struct Benchmark {
 }
 
 impl Benchmark {
-    async fn connect(directory: &Path) -> Result<Self> {
-        let manifest: DevnetManifest = surge_node::read_json(&directory.join("devnet.json"))?;
-        let key = read_signing_key(
-            &directory.join(manifest.faucet.signing_key_file),
-            KeyRole::Payment,
-        )?;
-        // This installs the TLS provider that every HTTP client needs.
-        NodeApi::connect_all(vec![manifest.nodes[0].api_url.clone()])?;
+    async fn connect(devnet: &Devnet) -> Result<Self> {
+        let (key, funds) = devnet.read_faucet().await?;
+        let url = devnet.manifest.nodes[0].api_url.clone();
         Ok(Self {
-            client: NodeApi::connect(&manifest.nodes[0].api_url, None)?
-                .http_client()
-                .clone(),
-            url: manifest.nodes[0].api_url.clone(),
+            client: NodeApi::connect(&url, None)?.http_client().clone(),
+            url,
             wallet: Wallet {
                 key,
-                address: manifest.faucet.address,
-                unspent: VecDeque::new(),
+                address: devnet.manifest.faucet.address.clone(),
+                unspent: VecDeque::from([funds]),
             },
             submitted_ids: Vec::new(),
         })
@@ -142,11 +124,6 @@ impl Benchmark {
 
     async fn create_outputs(&mut self) -> Result<()> {
         let path = format!("/v1/addresses/{}/utxos?count=1", self.wallet.address);
-        let [funds]: [UnspentOutput; 1] = self.get_json(&path).await?;
-        self.wallet.unspent.push_back((
-            funds.transaction_id.get_output_reference(funds.index),
-            Output::from_bytes(&funds.cbor.0)?,
-        ));
         for _ in 0..OUTPUT_COUNT / OUTPUTS_PER_SPLIT {
             let request = self.begin_submission(OUTPUTS_PER_SPLIT)?;
             let send_request = || request.try_clone().expect("the body is no stream").send();
@@ -282,17 +259,10 @@ impl Benchmark {
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
-    let mut command = Command::new(env!("CARGO_BIN_EXE_surge"));
-    command
-        .args(["devnet", "--nodes", "3", "--rtt-ms", "100", "--dir"])
-        .arg(directory.path());
-    let mut devnet = Devnet(command.stdout(Stdio::null()).spawn()?);
-    while !directory.path().join("devnet.json").exists() {
-        anyhow::ensure!(devnet.0.try_wait()?.is_none(), "surge devnet exited");
-        sleep(Duration::from_millis(100)).await;
-    }
-    let mut benchmark = Benchmark::connect(directory.path()).await?;
+    let [binary, directory] =
+        [env!("CARGO_BIN_EXE_surge"), env!("CARGO_TARGET_TMPDIR")].map(Path::new);
+    let devnet = Devnet::start(binary, directory, &["--nodes", "3", "--rtt-ms", "100"]).await?;
+    let mut benchmark = Benchmark::connect(&devnet).await?;
     benchmark.create_outputs().await?;
     benchmark.run_phase(arguments.phase_s, 0).await?;
     benchmark.run_phase(arguments.phase_s, QUERIES_PER_S).await

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 pub use indexer::{Indexer, enable_history, maintain_history, require_current_index};
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 pub use pages::{ALL_POSITIONS, Position, SpanCache, get_location, get_position};
 pub use supplies::SupplyCache;
 use surge_consensus::Height;
@@ -31,6 +31,8 @@ use super::types::BlockPoint;
 
 /// Time for which a query waits for the index to reach the confirmed block.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(2);
+/// A search of a stored block for more terms reads all its postings instead.
+const MAX_LOOKUP_TERM_COUNT: usize = 32;
 
 /// A transaction that matches a term, with the amount that it mints or withdraws.
 pub struct Match {
@@ -84,6 +86,18 @@ impl Chain<'_> {
 fn select_term<'a>(postings: &'a [Posting], term: &Hash28) -> &'a [Posting] {
     let postings = &postings[postings.partition_point(|posting| posting.term < *term)..];
     &postings[..postings.partition_point(|posting| posting.term == *term)]
+}
+
+/// Returns the sorted indexes of the transactions whose sorted `postings` have any of the sorted `terms`.
+pub fn search_postings(postings: &[Posting], terms: &[Hash28]) -> Vec<u32> {
+    let matches = match terms.len() < postings.len() {
+        true => Either::Left(terms.iter().flat_map(|term| select_term(postings, term))),
+        false => Either::Right(
+            (postings.iter()).filter(|posting| terms.binary_search(&posting.term).is_ok()),
+        ),
+    };
+    let indexes = matches.map(|posting| posting.transaction_index);
+    indexes.sorted_unstable().dedup().collect()
 }
 
 impl History<'_> {
@@ -265,37 +279,19 @@ impl History<'_> {
 
     /// Returns the sorted indexes of the transactions of `block` that match any of the sorted `terms`.
     pub fn search_block(&self, block: BlockPoint, terms: &[Hash28]) -> ApiResult<Vec<u32>> {
-        let search = |postings: &[Posting]| {
-            let matches: Vec<&Posting> = if terms.len() < postings.len() {
-                terms
-                    .iter()
-                    .flat_map(|term| select_term(postings, term))
-                    .collect()
-            } else {
-                postings
-                    .iter()
-                    .filter(|posting| terms.binary_search(&posting.term).is_ok())
-                    .collect()
-            };
-            matches
-                .iter()
-                .map(|posting| posting.transaction_index)
-                .sorted_unstable()
-                .dedup()
-                .collect()
-        };
         let indexer = &self.chain.state.indexer;
-        Ok(
-            match indexer.get_recent_block(self.chain, block.height, block.hash)? {
-                Some(indexed) => search(&indexed.postings),
-                None => search(
-                    &self
-                        .index
-                        .get_block_postings(block.height)
-                        .map_err(|error| indexer.report_failure(error))?,
-                ),
-            },
-        )
+        if let Some(indexed) = indexer.get_recent_block(self.chain, block.height, block.hash)? {
+            return Ok(search_postings(&indexed.postings, terms));
+        }
+        let postings = match terms.len() {
+            ..=MAX_LOOKUP_TERM_COUNT => (terms.iter())
+                .flat_map(|term| (self.index).iter_postings(*term, block.height..=block.height))
+                .map_ok(|(_, posting)| posting)
+                .collect(),
+            _ => self.index.get_block_postings(block.height),
+        };
+        let postings = postings.map_err(|error| indexer.report_failure(error))?;
+        Ok(search_postings(&postings, terms))
     }
 
     /// Returns the sums over the block at `height`, if the index has it.

@@ -32,9 +32,18 @@ use self::session::Session;
 use super::access::Client;
 use super::base_url::BaseUrlOptions;
 use super::error::ApiResult;
+use super::quota::UNMETERED_BODY_BYTES;
 use super::routes::SharedState;
 use super::state::QueryClass;
 use super::submit::Submitter;
+use super::websocket::SocketProfile;
+
+pub const SOCKET_PROFILE: SocketProfile = SocketProfile {
+    route: "websocket",
+    read_buffer_bytes: 4 << 10,
+    // One transaction in hexadecimal, and two reads.
+    unmetered_message_bytes: 2 * UNMETERED_BODY_BYTES + (8 << 10),
+};
 
 /// Answers one JSON-RPC request of Ogmios 6. A WebSocket at the same path serves any number, and
 /// keeps the state of chain synchronization, mempool monitoring and `acquireLedgerState`.

@@ -14,6 +14,7 @@ use super::queue::EventQueue;
 use crate::ApiState;
 use crate::feed_filter::Filter;
 use crate::history::hash_transaction_terms;
+use crate::term_index::TermIndex;
 use crate::types::BlockPoint;
 
 pub struct Subscriber {
@@ -26,7 +27,7 @@ pub struct Subscriber {
 #[derive(Default)]
 struct SubscriberTable {
     subscribers: HashMap<u64, Subscriber>,
-    by_term: HashMap<Hash28, Vec<u64>>,
+    by_term: TermIndex,
     next_id: u64,
     /// By pending transaction and input, the greatest id of the subscribers that know its conflict.
     /// The feed repeats a conflict whenever a rival returns, for those that have joined meanwhile.
@@ -37,9 +38,7 @@ impl SubscriberTable {
     fn insert_subscribers(&mut self, subscribers: impl IntoIterator<Item = Subscriber>) {
         for subscriber in subscribers {
             self.next_id += 1;
-            for term in subscriber.filter.terms() {
-                self.by_term.entry(*term).or_default().push(self.next_id);
-            }
+            (self.by_term).insert_id(subscriber.filter.terms(), self.next_id);
             self.subscribers.insert(self.next_id, subscriber);
         }
     }
@@ -62,16 +61,12 @@ impl SubscriberTable {
 
     /// Returns the queues of those from `min_id` on that match one of `terms`, or all without `terms`.
     fn select_queues(&self, terms: Option<&[Hash28]>, min_id: u64) -> Vec<Arc<EventQueue>> {
-        let mut ids: Vec<_> = match terms {
-            Some(terms) => (terms.iter().filter_map(|term| self.by_term.get(term)))
-                .flatten()
-                .collect(),
-            None => self.subscribers.keys().collect(),
+        let ids = match terms {
+            Some(terms) => self.by_term.select_ids(terms),
+            None => self.subscribers.keys().copied().collect(),
         };
-        ids.retain(|id| **id >= min_id);
-        ids.sort_unstable();
-        ids.dedup();
-        Vec::from_iter((ids.into_iter()).filter_map(|id| self.subscribers[id].queue.upgrade()))
+        let ids = ids.into_iter().filter(|id| *id >= min_id);
+        Vec::from_iter(ids.filter_map(|id| self.subscribers[&id].queue.upgrade()))
     }
 
     /// Wakes the readers, and removes those that have disconnected or are too slow.
@@ -80,13 +75,7 @@ impl SubscriberTable {
             (subscriber.queue.upgrade()).is_none_or(|queue| !queue.flush_events(now))
         });
         for (id, subscriber) in closed {
-            for term in subscriber.filter.terms() {
-                let ids = self.by_term.entry(*term).or_default();
-                ids.retain(|other| *other != id);
-                if ids.is_empty() {
-                    self.by_term.remove(term);
-                }
-            }
+            self.by_term.remove_id(subscriber.filter.terms(), id);
         }
     }
 
@@ -97,7 +86,7 @@ impl SubscriberTable {
     }
 }
 
-/// Exists only while the node has subscribers.
+/// Exists only while the node has subscribers, of this feed or on WebSockets.
 #[derive(Default)]
 pub struct Dispatcher {
     feed: Option<PendingFeed>,
@@ -118,13 +107,22 @@ impl Dispatcher {
     pub fn dispatch_events(&mut self, state: &ApiState, joining: Vec<Subscriber>) {
         self.joining.insert_subscribers(joining);
         if let Err(error) = super::check_availability(state) {
+            state.subscriptions.stop_router(state, &error.message);
             return self.close_queues(&error.message);
         }
-        let view = state.pending.read_view();
+        let (view, has_subscribers) = (state.pending.read_view(), self.has_subscribers());
         let feed = self.feed.get_or_insert_with(|| PendingFeed::new(&view));
         let events = feed.collect_events(&view, &state.config, state.get_current_slot());
         let (tip, is_complete) = (BlockPoint::from(&**view.chain().tip()), view.is_complete());
+        (state.subscriptions).dispatch_events(state, &view, feed, &events);
         drop(view);
+        if !has_subscribers {
+            *self = Self {
+                feed: self.feed.take(),
+                ..Self::default()
+            };
+            return;
+        }
         let admits_subscribers =
             is_complete && feed.is_complete() && !self.joining.subscribers.is_empty();
         let events = self.pacer.select_events(events, tip, admits_subscribers);

@@ -8,7 +8,7 @@ use surge_ledger::TransactionId;
 use surge_protocol::mempool::FeedEvent;
 use utoipa::ToSchema;
 
-use crate::feed_filter::FeedOutput;
+use crate::feed_filter::{FeedOutput, list_inputs};
 use crate::state::to_unix_ms;
 use crate::types::{BlockPoint, ConflictReport};
 
@@ -86,7 +86,7 @@ pub(super) struct SharedEvent {
     messages: [OnceLock<Box<[u8]>>; 2],
 }
 
-pub(super) const RESET_REASON: &str = "the node has skipped blocks";
+pub const RESET_REASON: &str = "the node has skipped blocks";
 
 impl SharedEvent {
     pub fn new(event: FeedEvent, tip: BlockPoint) -> Self {
@@ -106,13 +106,10 @@ impl SharedEvent {
         match self.event.clone() {
             FeedEvent::Pending(pending) => {
                 let transaction = &pending.transaction;
-                let outputs = (transaction.iter_outputs()).map(|(reference, output)| {
-                    FeedOutput::new(reference.index, &output.to_output())
-                });
                 PendingEvent::Pending {
                     id: transaction.id(),
-                    inputs: Vec::from_iter(transaction.inputs().iter().map(ToString::to_string)),
-                    outputs: outputs.collect(),
+                    inputs: list_inputs(transaction),
+                    outputs: FeedOutput::list_outputs(transaction),
                     arrived_at_ms: pending.bundle_arrival_time.map(to_unix_ms),
                     cbor: includes_cbor.then(|| hex::encode(transaction.bytes())),
                 }

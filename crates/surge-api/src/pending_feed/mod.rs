@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use self::dispatcher::{Dispatcher, Subscriber};
-pub use self::events::PendingEvent;
+pub use self::events::{PendingEvent, RESET_REASON};
 use self::queue::EventQueue;
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
@@ -43,10 +43,16 @@ impl PendingSubscriptions {
     pub fn notify_change(&self) {
         self.changed.notify_one();
     }
+
+    /// Starts the dispatcher unless it runs, and makes it dispatch.
+    pub fn start_dispatcher(&self) {
+        self.joined.notify_one();
+        self.notify_change();
+    }
 }
 
 /// A stream without events asserts an absence, so it needs a synced node.
-fn check_availability(state: &ApiState) -> ApiResult<()> {
+pub fn check_availability(state: &ApiState) -> ApiResult<()> {
     match state.get_synced_view()? {
         view if view.is_stopping => Err(ApiError::unavailable("the node is stopping")),
         view if view.readiness.is_synced() => Ok(()),
@@ -66,8 +72,7 @@ pub fn stream_pending(
         filter,
         queue: Arc::downgrade(&queue),
     });
-    subscriptions.joined.notify_one();
-    subscriptions.notify_change();
+    subscriptions.start_dispatcher();
     let chunks = stream::unfold(Some(queue), move |queue| async move {
         let result = timeout(
             KEEP_ALIVE_INTERVAL,
@@ -101,7 +106,11 @@ pub async fn serve_subscribers(state: Arc<ApiState>) {
         let task = tokio::task::spawn_blocking(move || {
             let mut dispatcher = running.unwrap_or_default();
             dispatcher.dispatch_events(&state, joining);
-            Some(dispatcher).filter(Dispatcher::has_subscribers)
+            if dispatcher.has_subscribers() || state.subscriptions.is_active() {
+                return Some(dispatcher);
+            }
+            (state.subscriptions).reset_router(&state, "the pending feed has stopped");
+            None
         });
         running = task.await.ok().flatten();
         interval.await;

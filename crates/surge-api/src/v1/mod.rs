@@ -8,6 +8,7 @@ mod ledger;
 pub(super) mod node;
 mod pending_feed;
 mod stake;
+mod subscriptions;
 mod timing;
 mod transactions;
 
@@ -24,6 +25,7 @@ pub fn create_router() -> OpenApiRouter<RouterState> {
             pending_feed::get_pending_feed,
             pending_feed::post_pending_feed
         ))
+        .routes(routes!(subscriptions::open_subscriptions))
         .routes(routes!(node::get_peers))
         .routes(routes!(node::get_activity))
         .routes(routes!(blocks::get_block))

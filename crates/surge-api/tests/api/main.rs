@@ -25,6 +25,7 @@ mod queries;
 mod restored_index;
 mod snapshot_import;
 mod submission;
+mod subscriptions;
 mod void_bodies;
 mod wallet_readiness;
 

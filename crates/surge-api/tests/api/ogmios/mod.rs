@@ -16,7 +16,7 @@ use super::*;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 
-struct Socket(WebSocketStream<TcpStream>);
+pub struct Socket(WebSocketStream<TcpStream>);
 
 fn create_request(method: &str, parameters: Value) -> Value {
     json!({"jsonrpc": "2.0", "method": method, "params": parameters})
@@ -31,7 +31,7 @@ fn describe_cbor(bytes: &[u8]) -> Value {
 }
 
 impl Socket {
-    async fn try_connect(fixture: &Fixture, path: &str) -> Result<Self, tungstenite::Error> {
+    pub async fn try_connect(fixture: &Fixture, path: &str) -> Result<Self, tungstenite::Error> {
         let address = fixture.url.trim_start_matches("http://");
         let socket = TcpSocket::new_v4().unwrap();
         // A fixed buffer makes the node, and not the kernel, hold what the client does not read.
@@ -45,7 +45,7 @@ impl Socket {
         Self::try_connect(fixture, "/").await.unwrap()
     }
 
-    async fn send_text(&mut self, text: impl ToString) {
+    pub async fn send_text(&mut self, text: impl ToString) {
         self.0.send(Message::text(text.to_string())).await.unwrap();
     }
 
@@ -64,13 +64,13 @@ impl Socket {
         }
     }
 
-    async fn read_response(&mut self) -> Value {
+    pub async fn read_response(&mut self) -> Value {
         let text = self.read_message().await.into_text().unwrap();
         println!("{text:.20000}");
         serde_json::from_str(&text).unwrap()
     }
 
-    async fn read_close_code(&mut self) -> u16 {
+    pub async fn read_close_code(&mut self) -> u16 {
         match self.read_message().await {
             Message::Close(Some(frame)) => frame.code.into(),
             message => panic!("expected a close frame, received {message}"),
