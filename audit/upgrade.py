@@ -24,7 +24,6 @@ TIMING = {
     "min_gap_slots": 8,
     "slots_per_block": 11,
     "security_parameter": 7855,
-    "checkpoint_round_ms": 2000,
     "follow_up_interval_ms": 250,
 }
 

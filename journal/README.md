@@ -37,6 +37,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | Entry | Decision | Status |
 |---|---|---|
 | [checkpoint-rules](checkpoint-rules.md) | Casper FFG checkpoints confirm blocks, and one certificate is a whole proof. | Current |
+| [checkpoint-steps](checkpoint-steps.md) | A round of 5 s has two optional steps, so confirmation is fast and still tolerates slow pools. | Current |
 | [clock](clock.md) | The protocol has one monotonic time, which ignores a clock step until peers confirm it. | Current |
 | [named-causes](named-causes.md) | A node's permissions are computed from its list of problems, so each refusal has a cause. | Current |
 | [readiness](readiness.md) | Checkpoint votes are the evidence of a majority, and the signing record holds the newest certificates. | Current |

@@ -136,4 +136,4 @@ In the worst run, the stall began as forwarded transactions rose to a third of t
 | 15 tx/s (40 simulated nodes, 200 s) | Bodies carry all of it. p99 3.4 s; confirmed at p99 52 s |
 | Memory without confirmation (3 real processes, full bodies of 500 B payments, heights 511 to 974) | 184 kB per block, so 1.4 GB at 7,855 blocks, extrapolated. EBs add the same per second under both rules |
 | A disputed change of the block rate | Open, and listed among the weak points. Fork choice would have to refuse a deep fork with another timing |
-| Rounds of 2 s | With 1.5 s disks at 30% of stake, nothing is confirmed. Rounds of 5 s still confirm there |
+| Rounds of 2 s | With 1.5 s disks at 30% of stake, nothing was confirmed. Rounds of 5 s with [steps](checkpoint-steps.md) replaced them |

@@ -13,6 +13,9 @@
 //! needs a public nomination in the previous round, which supersedes all withheld ones, so an
 //! adversary cannot collect nominations of several forks.
 //!
+//! A round lasts long enough for slow pools. If its certificate comes early, pools use the rest of it
+//! for two [`Step`]s, which justify and finalize its nominee at once.
+//!
 //! Two quorums share 50% of the stake. While less than that is faulty, every certificate has an
 //! honest signer, who checked that the source is justified and that the target descends from it.
 //! One certificate therefore proves its conclusion without the chain of links before it.
@@ -33,12 +36,41 @@ pub const NOMINEE_WEIGHT: Height = 128;
 /// A link over more rounds has no nominee, so that pools agree on it even if their chains differ.
 const MAX_RENEWAL_DISTANCE: Round = 2;
 
+/// An optional vote within a round. Its source is the round's previous vote, and its target is the
+/// round's nominee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]
+#[cbor(index_only)]
+pub enum Step {
+    /// Follows the round's first certificate.
+    #[n(1)]
+    Justify,
+    /// Follows the certificate of [`Self::Justify`].
+    #[n(2)]
+    Finalize,
+}
+
+impl Step {
+    fn find_next(step: Option<Self>) -> Option<Self> {
+        match step {
+            None => Some(Self::Justify),
+            Some(Self::Justify) => Some(Self::Finalize),
+            Some(Self::Finalize) => None,
+        }
+    }
+}
+
+/// Orders the checkpoint votes of an era. A pool signs at most one link for each.
+pub type VotePosition = (Round, Option<Step>);
+
 /// A block as a candidate for finality in one round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]
 pub struct Checkpoint {
     /// The round whose votes target this checkpoint.
     #[n(0)]
     pub round: Round,
+    /// Absent in the round's first vote.
+    #[n(5)]
+    pub step: Option<Step>,
     /// The hash of the block.
     #[n(1)]
     pub block: BlockHash,
@@ -58,6 +90,7 @@ impl Checkpoint {
     pub fn genesis(genesis_hash: Hash32) -> Self {
         Self {
             round: 0,
+            step: None,
             block: BlockHash(genesis_hash),
             height: 0,
             snapshot_index: 0,
@@ -71,11 +104,17 @@ impl Checkpoint {
         let has_state_hash = context.parameters.rules().has_nominations;
         Self {
             round,
+            step: None,
             block: block.hash,
             height: block.height,
             snapshot_index: context.snapshot_index,
             state_hash: has_state_hash.then_some(block.state_hash),
         }
+    }
+
+    /// Returns the position of the votes that target this checkpoint.
+    pub fn get_position(&self) -> VotePosition {
+        (self.round, self.step)
     }
 }
 
@@ -85,7 +124,7 @@ pub struct CheckpointLink {
     /// The newest justified checkpoint that the voter knows.
     #[n(0)]
     pub source: Checkpoint,
-    /// A checkpoint of a later round, whose block equals or descends from the source's.
+    /// A checkpoint of a later round or step, whose block equals or descends from the source's.
     #[n(1)]
     pub target: Checkpoint,
     /// The block that the next round may justify. It equals or descends from the target's.
@@ -94,15 +133,35 @@ pub struct CheckpointLink {
 }
 
 impl CheckpointLink {
-    /// Whether a certificate on this link finalizes its source.
+    /// Creates the link of the step after `source`, unless that is its round's last. `nominee` is the
+    /// checkpoint of that round's nominee.
+    pub fn for_next_step(source: Checkpoint, nominee: Checkpoint) -> Option<Self> {
+        Some(Self {
+            source,
+            target: Checkpoint {
+                round: source.round,
+                step: Some(Step::find_next(source.step)?),
+                ..nominee
+            },
+            nominee: Some(nominee.block),
+        })
+    }
+
+    /// Whether a certificate on this link finalizes its source. No checkpoint that conflicts with the
+    /// source can then lie between the two: the link skips at most steps, which all descend from it.
     pub fn is_finalizing(&self) -> bool {
-        self.source.round.checked_add(1) == Some(self.target.round)
+        let Self { source, target, .. } = self;
+        match target.step {
+            None => source.round.checked_add(1) == Some(target.round),
+            step => source.round == target.round && Step::find_next(source.step) == step,
+        }
     }
 
     /// Whether the target can descend from the source, judging by the fields alone.
     pub fn is_well_formed(&self) -> bool {
         let Self { source, target, .. } = self;
-        source.round < target.round
+        source.get_position() < target.get_position()
+            && (target.step.is_none() || self.is_finalizing())
             && source.height <= target.height
             && source.snapshot_index <= target.snapshot_index
     }
@@ -131,7 +190,7 @@ impl CheckpointCertificate {
 /// The conclusion of every checkpoint certificate that a node has stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FinalityState {
-    /// The justified checkpoint with the highest round. Fork choice must pass through its block.
+    /// The justified checkpoint with the highest position. Fork choice must pass through its block.
     pub justified: Checkpoint,
     /// The first finalized checkpoint of the highest block, which is never rolled back.
     pub finalized: Checkpoint,
@@ -163,7 +222,12 @@ impl FinalityState {
         if link.is_finalizing() && link.source.height > self.finalized.height {
             self.finalized = link.source;
         }
-        let get_rank = |target: Checkpoint| (target.height >= self.finalized.height, target.round);
+        let get_rank = |target: Checkpoint| {
+            (
+                target.height >= self.finalized.height,
+                target.get_position(),
+            )
+        };
         if get_rank(link.target) > get_rank(self.justified) {
             self.justified = link.target;
         }
@@ -208,13 +272,13 @@ impl FinalityState {
     }
 }
 
-/// Prevents a pool from signing two links for one round.
+/// Prevents a pool from signing two links for one round and step.
 ///
 /// The other Casper rule, that no link surrounds an earlier one, needs no state here: the source is
-/// always [`FinalityState::justified`], which is durable and whose round never decreases.
+/// always [`FinalityState::justified`], which is durable and whose position never decreases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CheckpointVoter {
-    last_round: Round,
+    last_position: VotePosition,
 }
 
 impl CheckpointVoter {
@@ -222,7 +286,7 @@ impl CheckpointVoter {
     /// a lost or old disk may lack a vote cast in it.
     pub fn new(start_round: Round) -> Self {
         Self {
-            last_round: start_round,
+            last_position: (start_round, Some(Step::Finalize)),
         }
     }
 
@@ -230,9 +294,9 @@ impl CheckpointVoter {
     /// must store the vote before sending it.
     #[must_use]
     pub fn try_record_vote(&mut self, link: &CheckpointLink) -> bool {
-        let is_permitted = link.is_well_formed() && link.target.round > self.last_round;
+        let is_permitted = link.is_well_formed() && link.target.get_position() > self.last_position;
         if is_permitted {
-            self.last_round = link.target.round;
+            self.last_position = link.target.get_position();
         }
         is_permitted
     }

@@ -90,7 +90,7 @@ pub use chain::{
 };
 pub use checkpoint::{
     Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter, FinalityState,
-    NOMINEE_WEIGHT,
+    NOMINEE_WEIGHT, Step, VotePosition,
 };
 pub use committee::{Committee, Seat};
 pub use config::{ChainConfig, ConsensusConstants, LaneConstants};

@@ -96,14 +96,12 @@ impl ConsensusParameters {
             self.slots_per_block = praos.slots_per_block;
             self.delta_slots = praos.delta_slots;
             self.confirmation_depth = praos.confirmation_depth;
-            self.checkpoint_round_ms = praos.checkpoint_round_ms;
             self.security_parameter = praos.security_parameter;
             return;
         }
         self.slots_per_block = min_gap_slots.saturating_add(MIN_SLOTS_PER_ELECTION - 1);
         self.delta_slots = (min_gap_slots.saturating_mul(3) / 4).min(5);
         self.confirmation_depth = 28;
-        self.checkpoint_round_ms = 2_000;
         let interval_ms = self.slots_per_block.saturating_mul(self.slot_length_ms);
         self.security_parameter = SECURITY_SPAN_MS
             .div_ceil(interval_ms.max(1))

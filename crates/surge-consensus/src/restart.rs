@@ -92,6 +92,7 @@ impl RestartStatement {
     pub fn to_checkpoint(&self) -> Checkpoint {
         Checkpoint {
             round: 0,
+            step: None,
             block: self.block,
             height: self.height,
             snapshot_index: self.snapshot_index,

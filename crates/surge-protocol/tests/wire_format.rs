@@ -335,6 +335,7 @@ fn vote_and_finality_messages_match_the_schema() {
         certificate,
     } = create_objects().commit;
     let checkpoint = Checkpoint {
+        step: None,
         round: 1,
         block: announcement.anchor,
         height: 1,

@@ -30,7 +30,7 @@ pub struct DevnetCommand {
     /// The bound Δ on a block's delay [default: 5, or three quarters of a shorter gap].
     #[arg(long, value_name = "N")]
     delta_slots: Option<u64>,
-    /// Duration of a checkpoint round [default: 5000; 2000 with a gap; 10000 under cip164].
+    /// Duration of a checkpoint round [default: 5000, or 10000 under cip164].
     #[arg(long, value_name = "MS")]
     checkpoint_round_ms: Option<u64>,
     /// Time between two announcements of one producer [default: 500].

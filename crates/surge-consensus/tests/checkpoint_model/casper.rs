@@ -2,13 +2,14 @@
 //!
 //! Three honest pools share 51% of the stake. Byzantine pools hold the other 49% and sign every
 //! link. In each round an honest pool may follow any fork, may receive any existing certificate or
-//! none, which covers every partition, and may restart with an empty disk.
+//! none, which covers every partition, and may restart with an empty disk. A step may have any
+//! descendant as its target too.
 
 use std::collections::BTreeSet;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use surge_consensus::{
-    BlockHash, Checkpoint, CheckpointLink, CheckpointVoter, Committee, FinalityState, Round,
+    BlockHash, Checkpoint, CheckpointLink, CheckpointVoter, Committee, FinalityState, Round, Step,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{PoolId, PoolStake, ProtocolVersion};
@@ -33,6 +34,7 @@ enum Rule {
     QuorumIs75Percent,
     RestartSkipsRound,
     RestartCatchesUp,
+    StepFollowsPreviousVote,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -64,6 +66,7 @@ enum Action {
 
 struct CheckpointModel {
     round_count: Round,
+    has_steps: bool,
     quorum_stake: u64,
     removed_rule: Option<Rule>,
 }
@@ -83,6 +86,7 @@ impl CheckpointModel {
         };
         Self {
             round_count,
+            has_steps: removed_rule == Some(Rule::StepFollowsPreviousVote),
             quorum_stake,
             removed_rule,
         }
@@ -98,6 +102,10 @@ impl CheckpointModel {
         for chain in CHAINS {
             let checkpoints = list_checkpoints(chain, round, ProtocolVersion::V1);
             links.extend(create_finality(source).select_link(checkpoints.clone(), |_| true));
+            if self.has_steps && source.round == round {
+                let tip = create_finality(source).select_link(checkpoints.clone(), |_| true);
+                links.extend(tip.and_then(|tip| CheckpointLink::for_next_step(source, tip.target)));
+            }
             if self.is_removed(Rule::SourceIsNewestJustified) {
                 let finality = FinalityState::new(GENESIS_HASH);
                 links.extend(finality.select_link(checkpoints.clone(), |_| true));
@@ -118,7 +126,21 @@ impl CheckpointModel {
         if self.is_removed(Rule::OneVotePerRound) {
             pool.voter = CheckpointVoter::new(0);
         }
-        if pool.voter.try_record_vote(&link) {
+        // Without the rule, the vote in which a pool takes a step may have any source.
+        let link =
+            match self.is_removed(Rule::StepFollowsPreviousVote) && pool.sent_votes.len() == 1 {
+                true => CheckpointLink {
+                    target: Checkpoint {
+                        step: Some(Step::Justify),
+                        ..link.target
+                    },
+                    ..link
+                },
+                false => link,
+            };
+        if pool.voter.try_record_vote(&link)
+            || self.is_removed(Rule::StepFollowsPreviousVote) && link.target.step.is_some()
+        {
             pool.sent_votes.insert(link);
         }
         let signer_count = state
@@ -171,7 +193,7 @@ impl Model for CheckpointModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for (index, pool) in state.pools.iter().enumerate() {
-            if pool.sent_votes.len() == MAX_VOTES_PER_ROUND {
+            if pool.sent_votes.len() == MAX_VOTES_PER_ROUND + usize::from(self.has_steps) {
                 continue;
             }
             actions.push(Action::RestartWithEmptyDisk(index));
@@ -184,10 +206,14 @@ impl Model for CheckpointModel {
                 || self.is_removed(Rule::OneVotePerRound)
                 || self.is_removed(Rule::RestartSkipsRound);
             // Any other delivery cannot affect a vote until the next round, so it is deferred.
-            let targets = state
-                .justified
-                .iter()
-                .filter(|target| target.round < state.round && can_vote);
+            let targets =
+                state
+                    .justified
+                    .iter()
+                    .filter(|target| match target.round < state.round {
+                        true => can_vote,
+                        false => self.has_steps && target.step != Some(Step::Finalize),
+                    });
             actions.extend(targets.map(|target| Action::ReceiveCertificate(index, *target)));
         }
         if state.round < self.round_count {
@@ -240,6 +266,17 @@ fn conflicting_blocks_are_never_finalized() {
 }
 
 #[test]
+fn steps_never_finalize_conflicting_blocks() {
+    let model = CheckpointModel {
+        has_steps: true,
+        ..CheckpointModel::new(2, None)
+    };
+    let checker = model.checker().spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
 fn removing_any_rule_finalizes_conflicting_blocks() {
     for (rule, round_count) in [
         (Rule::OneVotePerRound, 3),
@@ -249,6 +286,7 @@ fn removing_any_rule_finalizes_conflicting_blocks() {
         (Rule::QuorumIs75Percent, 2),
         (Rule::RestartSkipsRound, 3),
         (Rule::RestartCatchesUp, 4),
+        (Rule::StepFollowsPreviousVote, 3),
     ] {
         let builder = CheckpointModel::new(round_count, Some(rule)).checker();
         let checker = builder

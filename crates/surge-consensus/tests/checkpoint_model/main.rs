@@ -39,6 +39,7 @@ fn list_checkpoints(
     let blocks = chain.iter().enumerate().rev();
     blocks.map(move |(height, &number)| Checkpoint {
         round,
+        step: None,
         block: get_block_hash(number),
         height: height as u64,
         snapshot_index: 0,

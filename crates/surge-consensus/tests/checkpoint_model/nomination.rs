@@ -96,6 +96,19 @@ impl NominationModel {
         links.filter(|&link| count_voters(link) >= 2).collect()
     }
 
+    /// Returns the step that two pools can take after the round that `state` has just ended.
+    fn find_step(&self, state: &State) -> Option<CheckpointLink> {
+        let link = state.certified_links.last()?;
+        let nominee = link.nominee?;
+        let voters = (state.pools.iter()).filter(|pool| pool.justified == link.target);
+        let mut blocks =
+            (CHAINS.iter()).flat_map(|chain| list_checkpoints(chain, 0, ProtocolVersion::V2));
+        let is_new = link.target.step.is_some() || nominee != link.target.block;
+        let is_due = link.target.round + 1 == state.round && is_new && link.is_finalizing();
+        (is_due && voters.count() >= 2).then_some(())?;
+        CheckpointLink::for_next_step(link.target, blocks.find(|block| block.block == nominee)?)
+    }
+
     fn is_overridable(&self, pool: &FinalityState, link: &CheckpointLink) -> bool {
         let justified = pool.apply_link(link).justified.block;
         let chains = self.list_permitted_chains(pool);
@@ -148,6 +161,14 @@ impl Model for NominationModel {
                 successor.pools.sort();
                 successors.push(successor);
             }
+        }
+        if let Some(link) = self.find_step(state) {
+            let mut successor = state.clone();
+            successor.certified_links.push(link);
+            if !self.has_partitions {
+                successor.pools = [merge_pools(state.pools); 3];
+            }
+            successors.push(successor);
         }
         for link in self
             .list_certifiable_links(state)
@@ -230,7 +251,9 @@ fn removing_any_rule_lets_a_withheld_certificate_override_the_chain() {
             has_partitions: false,
             removed_rule: Some(rule),
         };
-        let builder = model.checker().finish_when(HasDiscoveries::AnyFailures);
+        let builder = model
+            .checker()
+            .finish_when(HasDiscoveries::AnyOf([property].into()));
         let discovery = builder.spawn_dfs().join().discovery(property);
         assert!(discovery.is_some(), "no violation without {rule:?}");
     }

@@ -14,6 +14,7 @@ mod message;
 mod proofs;
 mod rounds;
 mod signing_record;
+mod steps;
 mod unknown_votes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -153,7 +154,7 @@ impl Finality {
             .unwritten
             .iter()
             .map(|(_, proofs)| proofs.state.finalized))
-        .rfind(|checkpoint| checkpoint.round <= self.justified().round);
+        .rfind(|checkpoint| checkpoint.get_position() <= self.justified().get_position());
         Checkpoints {
             pending_finalized: pending_finalized.unwrap_or(self.finalized()),
             justified: self.justified(),

@@ -71,7 +71,14 @@ impl Proofs {
             self.justified = Some(certificate.clone());
             records.push(Record::Justified(certificate.clone()));
         }
-        if self.state.nomination != previous.nomination {
+        // A step repeats its round's nomination, so the node need not keep and send both.
+        let nomination =
+            (certificate.link.nominee).map(|block| (certificate.link.target.round, block));
+        if self.state.nomination != previous.nomination
+            || self.state.justified != previous.justified
+                && nomination.is_some()
+                && nomination == self.state.nomination
+        {
             self.nominated = Some(certificate.clone());
         }
         if self.state.finalized != previous.finalized {

@@ -12,7 +12,7 @@ use super::{
     Proofs,
     departures::DepartureDetector,
     evidence::{Handover, Heartbeats, has_every_majority},
-    get_committee, get_max_snapshot_index,
+    get_committee, get_max_snapshot_index, steps,
 };
 use crate::votes::VotePool;
 use crate::{ChainView, Effects};
@@ -130,24 +130,42 @@ impl Rounds {
             self.contested_link = Some(ordinary_link)
                 .filter(|link| link.nominee.is_some() && (is_in_cool_down || lacks_nomination));
             self.open_link = Some((link, pool_id));
-            let subject = VoteSubject::Checkpoint(link);
             let round_end = self.config.get_round_start(round + 1);
             for subject in self.list_subjects() {
                 votes.open_subject(effects, subject, committee.clone(), round_end, round_end);
             }
-            if let Some(keys) = keys
-                && self.config.get_round_start(round) > self.signing_floor
-                && self.voter.try_record_vote(&link)
-            {
-                tracing::debug!(link.source.round, link.target.round, link.target.height, ?link.nominee, "voting for a checkpoint");
-                votes.cast_vote(effects, subject, keys);
-            }
+            self.cast_vote(effects, link, votes, keys);
+            // Other pools can have the certificate first, and votes on a closed subject are lost.
+            steps::open_steps(&self.config, effects, view, votes, &link);
+        }
+        if let Some(CheckpointCertificate { link, .. }) = &proofs.justified
+            && link.target.round == round
+            && let Some(step_link) = steps::open_steps(&self.config, effects, view, votes, link)
+            && steps::is_timely(&self.config, &step_link.target, effects.now)
+        {
+            self.cast_vote(effects, step_link, votes, keys);
         }
         // The certificate can arrive before the node opens the link.
         let open_target = self.open_link.map(|(link, _)| link.target);
         let mut targets = iter::once(state.justified).chain(open_target);
         if let Some(target) = targets.find(|target| target.round == round) {
             (self.heartbeats).open_subject(effects, view, target, votes, keys);
+        }
+    }
+
+    fn cast_vote(
+        &mut self,
+        effects: &mut Effects,
+        link: CheckpointLink,
+        votes: &mut VotePool,
+        keys: Option<&PoolKeys>,
+    ) {
+        if let Some(keys) = keys
+            && self.config.get_round_start(link.target.round) > self.signing_floor
+            && self.voter.try_record_vote(&link)
+        {
+            tracing::debug!(link.source.round, link.target.round, ?link.target.step, link.target.height, ?link.nominee, "voting for a checkpoint");
+            votes.cast_vote(effects, VoteSubject::Checkpoint(link), keys);
         }
     }
 

@@ -254,6 +254,7 @@ pub fn create_admission(transaction: &VerifiedTransaction, status: AdmissionStat
 /// Creates a certificate of the first pool that finalizes `height`.
 pub fn create_finality_proof(network: &TestNetwork, height: u64) -> CheckpointCertificate {
     let source = Checkpoint {
+        step: None,
         round: height,
         block: network.genesis_block.hash,
         height,

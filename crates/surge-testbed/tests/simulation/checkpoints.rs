@@ -86,6 +86,29 @@ fn rounds_of_5_s_confirm_on_disks_with_syncs_of_1_s() {
     assert!(run.count_confirmations(0, 40..100) > 0);
 }
 
+/// The default timing of a gap, at a depth of 3.
+fn describe_gap_surge(duration_s: u32) -> String {
+    "slot_length_ms = 125\nmin_gap_slots = 8\nslots_per_block = 11\ndelta_slots = 5\n".to_owned()
+        + &describe_surge(10, duration_s).replace(", size_bytes = 6000", "")
+}
+
+#[test]
+fn steps_confirm_a_nominee_within_its_round() {
+    let report = Run::new(&describe_gap_surge(60)).report;
+    // Without steps, the depth, the cutoff and two and a half rounds of 5 s take 19 s.
+    assert!(
+        report.load.confirmation_latency_s.p50.unwrap() < 12.0,
+        "{report}"
+    );
+}
+
+#[test]
+fn chain_with_a_gap_confirms_although_30_percent_of_stake_has_slow_disks() {
+    let fault = describe_fault("slow_disk", 7..10, 0..90) + "sync_ms = 1500";
+    let run = Run::new(&(describe_gap_surge(90) + &fault));
+    assert!(run.count_confirmations(0, 40..90) > 0);
+}
+
 #[test]
 fn nodes_admit_and_forge_while_no_majority_votes() {
     let run = Run::new(&(describe_surge(5, 80) + &describe_fault("withhold_votes", 2..5, 0..80)));

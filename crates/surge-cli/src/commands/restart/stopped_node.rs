@@ -173,7 +173,7 @@ impl StoppedNode {
     /// certificate that finalizes it may have reached none of those pools.
     fn describe_justified_loss(&self, chain: &ChainConfig) -> Result<Option<String>> {
         let targets = (self.record.certificates.iter()).map(|proof| proof.link.target);
-        let justified = targets.max_by_key(|target| target.round);
+        let justified = targets.max_by_key(Checkpoint::get_position);
         let shared = chain.find_last_shared_block(self.record.restarts().len());
         let Some((Checkpoint { block, height, .. }, shared)) = justified.zip(shared) else {
             return Ok(None);

@@ -6,7 +6,9 @@ mod tests;
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
-use surge_consensus::{AnnouncementId, BlockHash, Checkpoint, FollowUp, Round, Vote, VoteSubject};
+use surge_consensus::{
+    AnnouncementId, BlockHash, Checkpoint, FollowUp, Vote, VotePosition, VoteSubject,
+};
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{PoolId, Slot};
 use surge_protocol::{
@@ -24,7 +26,7 @@ enum Duty {
     Header(Slot),
     FollowUp { anchor: BlockHash, index: u16 },
     EbVote { issuer: PoolId, slot: Slot },
-    CheckpointVote(Round),
+    CheckpointVote(VotePosition),
     Heartbeat(Checkpoint),
 }
 
@@ -41,7 +43,7 @@ pub struct SigningAudit {
     /// The newest votes that the node has passed on. Its own is not marked among them.
     relayed_votes: VecDeque<Vote>,
     /// The source round of the last checkpoint vote on the current disk.
-    source_round: Round,
+    source_position: VotePosition,
     readiness: readiness::ReadinessAudit,
 }
 
@@ -79,14 +81,14 @@ impl SigningAudit {
             vote_duties: HashMap::new(),
             voted_ids: Vec::new(),
             relayed_votes: VecDeque::new(),
-            source_round: 0,
+            source_position: (0, None),
             readiness: Default::default(),
         }
     }
 
     /// A pool without its disk cannot know its last source; the protocol counts it as faulty for that.
     pub fn handle_disk_loss(&mut self) {
-        self.source_round = 0;
+        self.source_position = (0, None);
     }
 
     pub fn handle_notification(&mut self, notification: &Notification) {
@@ -185,8 +187,8 @@ impl SigningAudit {
                     subject: VoteSubject::Checkpoint(link),
                     ..
                 } => {
-                    self.check_source_round(link.source.round);
-                    Some(Duty::CheckpointVote(link.target.round))
+                    self.check_source_position(link.source.get_position());
+                    Some(Duty::CheckpointVote(link.target.get_position()))
                 }
                 VoteMessage::OwnVote {
                     subject: VoteSubject::Heartbeat(target),
@@ -197,12 +199,12 @@ impl SigningAudit {
         }
     }
 
-    fn check_source_round(&mut self, round: Round) {
-        let previous_round = std::mem::replace(&mut self.source_round, round);
-        if round < previous_round {
+    fn check_source_position(&mut self, position: VotePosition) {
+        let previous = std::mem::replace(&mut self.source_position, position);
+        if position < previous {
             self.report_violation(
                 "signs_once",
-                format!("voted from source round {round} after source round {previous_round}"),
+                format!("voted from source round and step {position:?} after {previous:?}"),
             );
         }
     }

@@ -1,4 +1,4 @@
-use surge_consensus::{Checkpoint, CheckpointLink, Vote};
+use surge_consensus::{Checkpoint, CheckpointLink, Round, Vote};
 use surge_crypto::bls;
 
 use super::*;
@@ -6,6 +6,7 @@ use super::*;
 fn create_vote(source_round: Round, target_round: Round) -> VoteMessage {
     let create_checkpoint = |round| Checkpoint {
         round,
+        step: None,
         block: BlockHash::default(),
         height: 0,
         snapshot_index: 0,

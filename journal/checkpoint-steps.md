@@ -1,0 +1,32 @@
+# Fast confirmation without short rounds
+
+**Problem.** With a minimum gap, 28 blocks take 38.5 s, and three rounds of 5 s put confirmation's p99 above a minute. Rounds of 2 s met 55 s, but a round is also the timeout for its votes:
+with 1.5 s disks or 0.02 cores at a third of the stake, nothing was confirmed. [docs/votes.md](../docs/votes.md#steps) has the rule.
+
+| Option | Verdict, by argument |
+|---|---|
+| Rounds of 2 s that accept late votes | Only consecutive rounds finalize, so the rounds fall ever further behind the clock. Their start is what makes a certificate evidence |
+| Slow and fast modes, changed after a failure | Pools must agree on the mode without a certificate. Each probe of the fast mode fails a round in a slow network, and one lost round costs three slow ones in a healthy network |
+| A vote in every short round, with overlapping links | Pools receive certificates at different times, so their sources differ in every round |
+| Nominate at a smaller depth, and confirm at 28 | An adversary wins such a fork more often, and each win can start a cool-down |
+| Two rounds per 5 s, each with a new nominee | A withheld second round and the next first one nominate two forks at once |
+| **Two optional steps within a round of 5 s** | Chosen. A slow network takes no step, and behaves as before |
+
+A step needs no agreement, because the next round finalizes from whichever step is the newest. Only a step's certificate that arrives just as the next round begins does harm: it splits the sources.
+So each step must begin while twice the time of an earlier vote remains, and the round after a failed one has no steps.
+
+## Model checks
+
+`checkpoint_model/casper.rs` lets a step have any descendant as its target. In two rounds with steps (720,580 states), no conflicting blocks are finalized. A step from any other source finalizes a conflict.
+`checkpoint_model/nomination.rs` keeps all its properties with steps, in 165,670 states without partitions and 724,935 with them.
+
+## Results
+
+Simulated, one run each. The first two rows have 60 nodes at 15 tx/s for 300 s, with seed 1.
+
+| Case | Rounds of 2 s | Rounds of 5 s with steps |
+|---|---|---|
+| Confirmed, p50; p99 | 45.2 s; 50.2 s | 43.5 s; 48.4 s |
+| Mean upload of the busiest node | 0.49 Mb/s | 0.48 Mb/s |
+| 1.5 s disks at 3 of 10 nodes | Nothing is confirmed | Confirms |
+| 0.02 cores at 2 of 6 nodes for 30 s, seeds 0-2 | Breaks `deep_blocks_confirm`, whose limit is six rounds | No violation; confirmed at p99 42-43 s at a depth of 3 |
