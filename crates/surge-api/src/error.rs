@@ -98,13 +98,16 @@ impl From<SubmitError> for ApiError {
         match error {
             SubmitError::Invalid(error) => error.into(),
             SubmitError::Conflict(_) => Self::bad_request(error),
-            SubmitError::Overloaded { retry_after } => {
+            SubmitError::Undecided => Self::new(StatusCode::INTERNAL_SERVER_ERROR, error),
+            SubmitError::Overloaded { retry_after }
+            | SubmitError::LeaderOverloaded { retry_after, .. } => {
                 Self::new(StatusCode::TOO_EARLY, error).with_retry_after(retry_after)
             }
             SubmitError::TtlTooShort { .. } | SubmitError::ExecutionPending(_) => {
                 Self::new(StatusCode::TOO_EARLY, error).with_retry_after(Duration::from_secs(1))
             }
             SubmitError::NotSynced
+            | SubmitError::LeaderUnavailable(_)
             | SubmitError::HistoryIncomplete(_)
             | SubmitError::ChainUnverified(_)
             | SubmitError::StoreUnreadable(_)

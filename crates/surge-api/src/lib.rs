@@ -24,6 +24,7 @@ mod error;
 mod evaluation;
 mod events;
 mod feed_filter;
+mod gateway_pool;
 mod genesis_outputs;
 mod history;
 mod kupo;
@@ -64,7 +65,8 @@ mod websocket;
 
 pub use config::{ApiConfig, ApiToken, IpNetwork, RateLimit, Secret};
 pub use error::ApiError;
+pub use gateway_pool::GatewayPool;
 pub use reactor::build_runtime;
 pub use server::serve;
-pub use state::ApiState;
+pub use state::{ApiState, NodeView};
 pub use submit::Submission;

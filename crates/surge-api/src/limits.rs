@@ -31,7 +31,7 @@ const BUFFER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time from the request's headers to the response's headers.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// These routes have their own bounded queue, and their answer must reach the client.
-const SUBMISSION_PATHS: [&str; 3] = ["/api/submit/tx", "/api/v0/tx/submit", "/v1/transactions"];
+pub const SUBMISSION_PATHS: [&str; 3] = ["/api/submit/tx", "/api/v0/tx/submit", "/v1/transactions"];
 
 /// The memory that a streamed response holds until it ends.
 #[derive(Clone, Copy)]

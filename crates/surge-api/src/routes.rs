@@ -17,6 +17,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::access::{AccessControl, attach_client, check_access};
 use super::error::{ApiError, ApiResult, adapt_error_to_lucid, convert_rejection};
+use super::gateway_pool::synchronize_query;
 use super::limits::enforce_limits;
 use super::metrics::record_route;
 use super::openapi::{Document, QueryParameters, add_error_responses, check_query_parameters};
@@ -51,6 +52,7 @@ pub fn create_router(
         .route_layer((
             from_fn_with_state(parameters, check_query_parameters),
             from_fn_with_state(quotas, enforce_limits),
+            from_fn_with_state(state.clone(), synchronize_query),
             DefaultBodyLimit::disable(),
         ))
         .routes(routes!(get_metrics))

@@ -1,6 +1,6 @@
 //! What the API knows of the node, and the threads on which queries run.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -26,6 +26,7 @@ use super::activity::Activity;
 use super::blockfrost::BlockTotals;
 use super::chain::Chain;
 use super::error::ApiResult;
+use super::gateway_pool::GatewayPool;
 use super::genesis_outputs::GenesisOutputs;
 use super::history::{Indexer, SpanCache, SupplyCache};
 use super::metrics::ApiMetrics;
@@ -85,6 +86,7 @@ pub struct ApiState {
     pub(super) history_spans: SpanCache,
     pub(super) supplies: SupplyCache,
     pub(super) output_order: OutputOrder,
+    pub(super) gateway_pool: OnceLock<Box<dyn GatewayPool>>,
 
     /// The protocol's time, the host's uptime and the wall clock's time.
     last_tick_time: Mutex<Option<(Timestamp, Duration, Timestamp)>>,
@@ -115,6 +117,7 @@ impl ApiState {
             genesis: GenesisOutputs::new(&genesis.ledger),
             genesis_parameters: genesis.parameters.clone().into(),
             output_order: OutputOrder::default(),
+            gateway_pool: OnceLock::new(),
             database,
             submissions,
             api_metrics: ApiMetrics::new(&metrics),
@@ -189,6 +192,10 @@ impl ApiState {
             let problems = view.readiness.problems().iter().cloned();
             view.readiness =
                 Readiness::new([Problem::EventLoopStalled].into_iter().chain(problems));
+        }
+        if let Some(problem) = self.find_pool_problem() {
+            let problems = view.readiness.problems().iter().cloned();
+            view.readiness = Readiness::new(problems.chain([problem]));
         }
         view
     }

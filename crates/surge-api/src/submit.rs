@@ -6,7 +6,7 @@ mod batching;
 mod fast_path;
 
 use std::cell::LazyCell;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -62,7 +62,6 @@ struct Request {
 pub struct Submitter {
     state: Arc<ApiState>,
     queue: mpsc::Sender<Request>,
-    client_hasher: RandomState,
 }
 
 impl Submitter {
@@ -73,7 +72,6 @@ impl Submitter {
             Self {
                 state: state.clone(),
                 queue,
-                client_hasher: RandomState::new(),
             },
             run_verifier(state, receiver),
         )
@@ -136,16 +134,7 @@ impl Submitter {
         }));
         let answers = match ids.is_empty() {
             true => Ok(foldhash::HashMap::default()),
-            false => {
-                self.state
-                    .clone()
-                    .query_chain(QueryClass::Lookup, |chain| {
-                        ids.into_iter()
-                            .map(|id| Ok((id, find_record(chain, &id)?)))
-                            .collect()
-                    })
-                    .await
-            }
+            false => self.find_records(ids).await,
         };
         let results = outcomes.into_iter().map(|outcome| match outcome {
             Outcome::Final(result) => result,
@@ -160,6 +149,19 @@ impl Submitter {
             },
         });
         results.collect()
+    }
+
+    async fn find_records(
+        &self,
+        ids: Vec<TransactionId>,
+    ) -> ApiResult<foldhash::HashMap<TransactionId, RecordKind>> {
+        self.state.synchronize_with_pool().await?;
+        let find_records = |chain: &Chain| {
+            (ids.into_iter().map(|id| Ok((id, find_record(chain, &id)?)))).collect()
+        };
+        (self.state.clone())
+            .query_chain(QueryClass::Lookup, find_records)
+            .await
     }
 
     async fn enqueue_transaction(
@@ -177,7 +179,8 @@ impl Submitter {
         let (reply, receiver) = oneshot::channel();
         // The copy keeps a pending transaction from pinning its connection's buffer.
         let request = Request {
-            client: ClientKey(self.client_hasher.hash_one(client)),
+            // A client has the same key at every member of a gateway pool.
+            client: ClientKey(BuildHasherDefault::<DefaultHasher>::new().hash_one(client)),
             bytes: Bytes::copy_from_slice(bytes),
             reply,
         };
@@ -290,6 +293,10 @@ fn cache_inputs<'a>(
 
 /// Refuses the unknown transactions that pay less than the fee floor, and returns the other `requests`.
 fn refuse_underpaying(state: &ApiState, requests: Vec<Request>) -> Vec<Request> {
+    // The floor that counts is that of the pool's leader.
+    if state.gateway_pool.get().is_some() {
+        return requests;
+    }
     let floor = state.fee_floor.lock().clone();
     let chain = LazyCell::new(|| Chain::new(state, state.get_synced_view()?));
     let is_unknown = |id| {

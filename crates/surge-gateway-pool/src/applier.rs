@@ -1,6 +1,12 @@
 //! Raft's state machine, which passes committed changes to the host.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, future::BoxFuture};
@@ -31,6 +37,8 @@ pub struct Applier {
     unstored: mpsc::Sender<UnstoredBatch>,
     /// The last entry whose changes are durable at the host, and visible to its queries.
     pub visible: watch::Sender<LogId>,
+    /// Counts the parts of snapshots, which may be ahead of `visible`.
+    pub import_count: AtomicU64,
     /// Set while the host releases the pool's transactions.
     leadership: parking_lot::Mutex<Option<Leadership>>,
 }
@@ -50,6 +58,7 @@ impl Applier {
             applied: Mutex::new(applied),
             unstored,
             visible: visible.clone(),
+            import_count: AtomicU64::default(),
             leadership: Default::default(),
         });
         (applier, async move {
@@ -85,6 +94,7 @@ impl Applier {
     pub async fn import_changes(&self, snapshot_id: LogId, changes: Vec<Bytes>) {
         let applied = self.applied.lock().await;
         if *applied < snapshot_id {
+            self.import_count.fetch_add(1, Ordering::Relaxed);
             self.host.apply_changes(changes, true).await;
         }
     }

@@ -1,6 +1,9 @@
 //! Finds out what a member must have applied before it answers. Concurrent requests share one round.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use openraft::{ReadPolicy, raft::linearizable_read::LinearizerOption};
@@ -36,12 +39,18 @@ impl Member {
     pub async fn synchronize_host(&self) -> bool {
         let deadline = Instant::now() + MAJORITY_TIMEOUT;
         let synchronize_host = async {
-            let barrier = self.get_barrier().await?;
-            let newest = self.host.wait_for_position(barrier.newest_position);
-            drop(timeout(MINORITY_CHAIN_TIMEOUT, newest).await);
-            self.host.wait_for_position(barrier.majority_position).await;
-            self.applier.wait_until_visible(barrier.log_id).await;
-            Some(())
+            loop {
+                let import_count = self.applier.import_count.load(Ordering::Relaxed);
+                let barrier = self.get_barrier().await?;
+                let newest = self.host.wait_for_position(barrier.newest_position);
+                drop(timeout(MINORITY_CHAIN_TIMEOUT, newest).await);
+                self.host.wait_for_position(barrier.majority_position).await;
+                self.applier.wait_until_visible(barrier.log_id).await;
+                // Only a later barrier covers all that a snapshot has revealed.
+                if self.applier.import_count.load(Ordering::Relaxed) == import_count {
+                    return Some(());
+                }
+            }
         };
         matches!(timeout_at(deadline, synchronize_host).await, Ok(Some(())))
     }

@@ -79,6 +79,6 @@ pub trait Host: Send + Sync + 'static {
 /// Authenticated connections to the other members.
 pub trait Transport: Send + Sync + 'static {
     /// Returns the result of [`Member::handle_request`](crate::Member::handle_request) at `target`, or
-    /// `None` if the connection fails. It may never complete.
+    /// `None` if the connection fails. It may never complete. A request that was not sent is declined.
     fn send_request(&self, target: MemberId, request: Request) -> BoxFuture<'_, Option<Response>>;
 }

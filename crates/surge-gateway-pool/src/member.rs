@@ -46,6 +46,7 @@ pub struct MemberReport {
     pub is_leader: bool,
     pub is_recovering: bool,
     pub term: u64,
+    pub member_count: u64,
     /// With this member itself.
     pub reachable_count: u64,
     pub log_bytes: u64,
@@ -172,6 +173,7 @@ impl Member {
             is_leader: self.find_leadership().is_some(),
             is_recovering: !header.is_complete,
             term: header.vote.map_or(0, |vote| vote.leader_id.term),
+            member_count: self.config.member_count,
             reachable_count: 1 + self.statuses.lock().iter().flatten().count() as u64,
             log_bytes: self.log.get_size(),
             unapplied_count: self.log.get_last_id().index.saturating_sub(visible_index),

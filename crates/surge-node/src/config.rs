@@ -11,8 +11,11 @@ use std::{
 use serde::{Deserialize, Serialize};
 use surge_api::ApiConfig;
 use surge_consensus::{BlockHash, CommitteeAnchor};
+use surge_crypto::ed25519;
 
 pub(crate) const LINK_MBIT_S_RANGE: RangeInclusive<f64> = 0.1..=100_000.0;
+/// Fewer than three members would tolerate no failure.
+pub const GATEWAY_POOL_SIZE_RANGE: RangeInclusive<f64> = 3.0..=9.0;
 const DELAY_MS_RANGE: RangeInclusive<f64> = 0.0..=2_000.0;
 
 /// Why a configuration file was rejected.
@@ -27,6 +30,11 @@ pub enum ConfigError {
     },
     #[error("{path}: the peer address {address:?} is not of the form host:port")]
     Address { path: PathBuf, address: String },
+    #[error("{path}: gateway_pool.members has the node key {node_key} twice")]
+    DuplicateMember {
+        path: PathBuf,
+        node_key: ed25519::PublicKey,
+    },
     #[error("{path}: {key} is {value}, but must be from {} to {}", range.start(), range.end())]
     OutOfRange {
         path: PathBuf,
@@ -58,6 +66,7 @@ pub struct NodeConfig {
     pub peers: PeerConfig,
     #[serde(default)]
     pub api: ApiConfig,
+    pub gateway_pool: Option<GatewayPoolConfig>,
     /// For test networks on one machine. It only slows a node down, so it is off by default.
     pub link_emulation: Option<LinkEmulation>,
 }
@@ -111,6 +120,24 @@ impl Default for PeerConfig {
             fetch_history: true,
         }
     }
+}
+
+/// The gateways that act as one node. `docs/gateway-pool.md` describes them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayPoolConfig {
+    /// Address of the TCP socket for the other members.
+    pub listen_address: SocketAddr,
+    /// All members in any order, including this node.
+    pub members: Vec<GatewayPoolMember>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayPoolMember {
+    /// `host:port` at which this node reaches the member's `listen_address`.
+    pub address: String,
+    pub node_key: ed25519::PublicKey,
 }
 
 /// An emulated wide-area link between QUIC and the socket.
@@ -171,11 +198,13 @@ impl NodeConfig {
             })
         };
         let peers = &self.peers;
+        let members = self.gateway_pool.iter().flat_map(|pool| &pool.members);
         let mut names = peers
             .public_address
             .iter()
             .chain(&peers.bootstrap_addresses)
-            .chain(&peers.relay_addresses);
+            .chain(&peers.relay_addresses)
+            .chain(members.clone().map(|member| &member.address));
         if let Some(name) = names.find(|name| !has_host_and_port(name)) {
             return Err(ConfigError::Address {
                 path: path.into(),
@@ -193,6 +222,17 @@ impl NodeConfig {
             peers.relay_addresses.len() as f64,
             0.0..=surge_protocol::peers::MAX_POOL_ENDPOINTS as f64,
         )?;
+        if let Some(pool) = &self.gateway_pool {
+            let key = "the length of gateway_pool.members";
+            check_range(key, pool.members.len() as f64, GATEWAY_POOL_SIZE_RANGE)?;
+        }
+        let mut node_keys = std::collections::HashSet::new();
+        if let Some(node_key) =
+            (members.map(|member| member.node_key)).find(|key| !node_keys.insert(*key))
+        {
+            let path = path.into();
+            return Err(ConfigError::DuplicateMember { path, node_key });
+        }
         let Some(link) = &self.link_emulation else {
             return Ok(());
         };

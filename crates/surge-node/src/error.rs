@@ -27,6 +27,18 @@ pub enum NodeError {
         address: SocketAddr,
         cause: io::Error,
     },
+    #[error("gateway_pool.members lacks this node's key, {0}")]
+    NotInGatewayPool(surge_crypto::ed25519::PublicKey),
+    #[error(
+        "cannot open the gateway pool's log in {directory}, or its marker {marker_file}: {cause}"
+    )]
+    GatewayPoolLog {
+        directory: PathBuf,
+        marker_file: PathBuf,
+        cause: io::Error,
+    },
+    #[error("the member of the gateway pool has failed: {0}")]
+    GatewayPool(io::Error),
     #[error("no name in peers.relay_addresses resolves")]
     NoRelay,
     #[error(transparent)]

@@ -12,7 +12,8 @@ use surge_runtime::{clock, metrics};
 
 pub use clock::{get_time, get_uptime};
 pub use config::{
-    ConfigError, DelayGroup, LinkEmulation, NodeConfig, PeerConfig, TrustedCheckpoint,
+    ConfigError, DelayGroup, GATEWAY_POOL_SIZE_RANGE, GatewayPoolConfig, GatewayPoolMember,
+    LinkEmulation, NodeConfig, PeerConfig, TrustedCheckpoint,
 };
 pub use driver::{DriverHooks, NodeWrapper, check_setup, run_node};
 pub use error::NodeError;

@@ -91,6 +91,19 @@ pub enum SubmitError {
     },
     #[error(transparent)]
     Unavailable(Problem),
+    /// The leader of the node's gateway pool has refused it for the load.
+    #[error("{message}")]
+    LeaderOverloaded {
+        message: String,
+        retry_after: Duration,
+    },
+    #[error("the leader of the gateway pool cannot decide: {0}")]
+    LeaderUnavailable(String),
+    /// Unlike the others, this is no refusal.
+    #[error(
+        "the gateway has lost contact with its pool, which may have stored the transaction; submit it again"
+    )]
+    Undecided,
     /// The node cannot tell whether the transaction is confirmed.
     #[error(transparent)]
     StoreUnreadable(#[from] crate::ReadError),

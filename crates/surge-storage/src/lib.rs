@@ -15,6 +15,7 @@
 //! checked against their hashes, the ledger's summary against the state hash, and all else against
 //! checksums.
 
+mod admission_pages;
 mod backup;
 mod block_transactions;
 mod committed_ebs;
@@ -48,6 +49,7 @@ mod writer;
 #[cfg(test)]
 mod tests;
 
+pub use admission_pages::AdmissionCursor;
 pub use backup::{RestoredBackup, restore_backup};
 pub use database::Database;
 pub use directory::{create_directory_tree, lock_directory};

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use surge_consensus::{ChainRule, Genesis};
 use surge_crypto::ed25519;
 use surge_ledger::{Address, Coin, GenesisOutput, LedgerGenesis, Value};
-use surge_node::{NodeConfig, read_json};
+use surge_node::{GATEWAY_POOL_SIZE_RANGE, NodeConfig, read_json};
 
 use crate::{
     driver::{NodeApi, get_unix_time_s},
@@ -51,6 +51,7 @@ pub struct DevnetOptions {
     pub link_mbit_s: Option<f64>,
     pub rtt_ms: Option<f64>,
     pub first_port: Option<NonZeroU16>,
+    pub is_gateway_pool: bool,
 }
 
 /// The contents of `devnet.json`. Paths are relative to that file.
@@ -74,6 +75,8 @@ pub struct DevnetNode {
     pub index: usize,
     pub api_url: String,
     pub peer_address: SocketAddr,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateway_pool_address: Option<SocketAddr>,
     pub pid: Option<u32>,
     pub config_file: PathBuf,
     pub data_directory: PathBuf,
@@ -150,6 +153,13 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
     settings
         .validate()
         .context("invalid --nodes, --link-mbit-s or --rtt-ms")?;
+    let (node_count, range) = (settings.node_count, GATEWAY_POOL_SIZE_RANGE);
+    ensure!(
+        !options.is_gateway_pool || range.contains(&(node_count as f64)),
+        "--nodes is {node_count}, but --gateway-pool needs from {} to {}",
+        range.start(),
+        range.end()
+    );
     let (nodes, pools) = plan_nodes(&settings, &rand::random::<[u8; 32]>());
     let faucet_key = ed25519::SecretKey::from_seed(&rand::random());
     let mut genesis = create_genesis(
@@ -169,10 +179,15 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
         FAUCET_OUTPUT_COUNT,
     ));
 
-    let endpoints = match options.first_port {
-        Some(first_port) => allocate_consecutive_endpoints(first_port.get(), nodes.len())?,
-        None => process::allocate_loopback_endpoints(nodes.iter().map(|node| node.region))?,
+    let port_count = nodes.len() * (1 + usize::from(options.is_gateway_pool));
+    let mut endpoints = match options.first_port {
+        Some(first_port) => allocate_consecutive_endpoints(first_port.get(), port_count)?,
+        None => process::allocate_loopback_endpoints(std::iter::repeat_n(0, port_count))?,
     };
+    let pool_endpoints = endpoints.split_off(nodes.len());
+    for (endpoint, pool_endpoint) in endpoints.iter_mut().zip(pool_endpoints) {
+        endpoint.gateway_pool_address = Some(pool_endpoint.address);
+    }
     let layout = NetworkLayout {
         directory: &options.directory,
         settings: &settings,
@@ -205,27 +220,33 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
             index,
             api_url,
             peer_address,
+            gateway_pool_address: endpoint.gateway_pool_address,
             pid: None,
             config_file,
             data_directory,
         });
     }
+    layout.write_gateway_pool()?;
     process::write_json(&options.directory.join(LAYOUT_FILE), &manifest)?;
     Ok(manifest)
 }
 
 /// Fails on a port that is in use, because the directory would fix it for good.
-fn allocate_consecutive_endpoints(first_port: u16, node_count: usize) -> Result<Vec<Endpoint>> {
-    let ports = (first_port..=u16::MAX).take(node_count);
+fn allocate_consecutive_endpoints(first_port: u16, port_count: usize) -> Result<Vec<Endpoint>> {
+    let ports = (first_port..=u16::MAX).take(port_count);
     ensure!(
-        ports.len() == node_count,
-        "--first-port is {first_port}, which leaves too few ports for {node_count} nodes"
+        ports.len() == port_count,
+        "--first-port is {first_port}, which leaves too few ports; the nodes need {port_count}"
     );
     let allocate_endpoint = |port| {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         process::probe_port(address)
             .with_context(|| format!("cannot bind port {port}; choose another --first-port"))?;
-        Ok(Endpoint { address, region: 0 })
+        Ok(Endpoint {
+            address,
+            region: 0,
+            gateway_pool_address: None,
+        })
     };
     ports.map(allocate_endpoint).collect()
 }
@@ -310,6 +331,10 @@ fn open_network(options: &DevnetOptions) -> Result<DevnetManifest> {
         options.first_port.map(NonZeroU16::get),
         config.peers.listen_address.port(),
     )?;
+    ensure!(
+        !options.is_gateway_pool || config.gateway_pool.is_some(),
+        "the devnet in this directory was created without --gateway-pool; omit --gateway-pool to resume it, or choose another --dir"
+    );
     check_unchanged("--chain-rule", options.chain_rule, genesis.chain_rule)?;
     for (name, value, field) in list_genesis_options(options, &mut genesis) {
         check_unchanged(name, value, *field)?;

@@ -27,6 +27,23 @@ pub struct SocketOptions {
     pub cbor: bool,
 }
 
+impl Method {
+    /// Returns false if the result follows from the session, or from a submission.
+    fn reads_current_state(self) -> bool {
+        use Method::*;
+        !matches!(
+            self,
+            NextBlock
+                | SubmitTransaction
+                | NextTransaction
+                | HasTransaction
+                | SizeOfMempool
+                | ReleaseMempool
+                | ReleaseLedgerState
+        )
+    }
+}
+
 /// A client, with what its requests need.
 #[derive(Clone)]
 pub struct Caller {
@@ -81,6 +98,9 @@ impl Session {
     pub async fn handle_request(&mut self, request: &Request) -> RpcResult {
         let method = request.method.clone().map_err(|error| *error)?;
         let (caller, parameters) = (&self.caller, &request.parameters);
+        if method.reads_current_state() {
+            caller.state.synchronize_with_pool().await?;
+        }
         let monitor = Monitor {
             snapshot: &mut self.snapshot,
             index: &mut self.position.snapshot_index,

@@ -48,6 +48,10 @@ pub struct DevnetCommand {
     /// Node INDEX uses port PORT + INDEX: TCP for its API and UDP for its peers [default: free ports].
     #[arg(long, value_name = "PORT")]
     first_port: Option<std::num::NonZeroU16>,
+    /// Makes the nodes one pool of gateways, which act as one behind a load balancer. Their links use
+    /// the N ports after those of --first-port.
+    #[arg(long)]
+    gateway_pool: bool,
 }
 
 impl DevnetCommand {
@@ -66,6 +70,7 @@ impl DevnetCommand {
             link_mbit_s: self.link_mbit_s,
             rtt_ms: self.rtt_ms,
             first_port: self.first_port,
+            is_gateway_pool: self.gateway_pool,
         };
         super::block_on(run_devnet(&options, |manifest| {
             for node in &manifest.nodes {

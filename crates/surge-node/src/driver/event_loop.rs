@@ -45,6 +45,8 @@ pub enum Input {
     Decoded(Vec<DecodedMessage<IngressPermit>>),
     /// A permit counts its submission as outstanding until it is answered.
     Submissions(Vec<(Submission, OwnedSemaphorePermit)>),
+    /// The submissions that a member of a gateway pool validates. It has no others.
+    PoolSubmissions(Vec<Event>),
     /// Results of jobs and writes, and changes of the host.
     Events(Vec<Event>),
     Stop,
@@ -60,6 +62,7 @@ enum QueuedInput {
     Network(NetworkEvent),
     Decoded(DecodedMessage<IngressPermit>),
     Submissions(Vec<(Submission, OwnedSemaphorePermit)>),
+    PoolSubmissions(Vec<Event>),
 }
 
 type Reply = (
@@ -184,6 +187,9 @@ impl<'a> EventLoop<'a> {
                     Input::Submissions(batch) => {
                         self.queue.push_submission(QueuedInput::Submissions(batch))
                     }
+                    Input::PoolSubmissions(events) => self
+                        .queue
+                        .push_submission(QueuedInput::PoolSubmissions(events)),
                     Input::Stop => return false,
                 }
             }
@@ -218,6 +224,9 @@ impl<'a> EventLoop<'a> {
                 QueuedInput::Network(event) => self.handle_network_event(event),
                 QueuedInput::Decoded(message) => self.receive_message(message),
                 QueuedInput::Submissions(batch) => self.handle_submissions(batch),
+                QueuedInput::PoolSubmissions(events) => events
+                    .into_iter()
+                    .for_each(|event| self.handle_event(event)),
             }
         }
     }
@@ -414,13 +423,14 @@ impl<'a> EventLoop<'a> {
                 });
             }
             Output::WriteSigningRecord(record) => self.signing_record = Some(record),
-            Output::SubmitResult { id, result } => {
-                if let Some((reply, _permit)) = self.replies.remove(&id) {
-                    // The client may have disconnected.
-                    let _ = reply.send(result);
-                }
+            Output::SubmitResult { id, result } => match self.replies.remove(&id) {
+                // The client may have disconnected.
+                Some((reply, _permit)) => drop(reply.send(result)),
+                None => (self.shared.pool_replies).send_reply(id, result.map(|()| None)),
+            },
+            Output::Propose { id, changes } => {
+                (self.shared.pool_replies).send_reply(id, Ok(Some(changes)))
             }
-            Output::Propose { .. } => {}
             Output::Restart => self.needs_restart = true,
             Output::Notify(notification) => {
                 self.observe_notification(&notification);

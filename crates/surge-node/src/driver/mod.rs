@@ -9,10 +9,12 @@
 //! | `disk` | [`disk`]: writes |
 //! | `signature-log` | [`signature_log`]: writes of signed messages |
 //! | `api` | HTTP, and [`tasks`] |
+//! | `gateway-pool`, `pool-log` | [`gateway_pool`], if the node is in one |
 
 mod decoder;
 mod disk;
 mod event_loop;
+mod gateway_pool;
 mod pending_writes;
 mod quota_pacer;
 mod reload;
@@ -49,6 +51,7 @@ use self::{
     decoder::EncodedMessage,
     disk::DiskWriter,
     event_loop::{EventLoop, Input},
+    gateway_pool::{PoolReplies, PoolThread},
     reload::RunningSettings,
     signature_log::SignatureLog,
 };
@@ -151,6 +154,7 @@ struct Shared {
     observe_budget_rate: fn(u64),
     metrics: Arc<Metrics>,
     vote_cache: VoteCache,
+    pool_replies: PoolReplies,
     confirmed_slot: AtomicU64,
     is_stopping: AtomicBool,
 }
@@ -237,6 +241,7 @@ struct Instance {
     socket: PeerSocket,
     transport: Transport,
     core_count: usize,
+    gateway_pool: Option<PoolThread>,
 }
 
 impl Instance {
@@ -292,6 +297,7 @@ impl Instance {
             observe_budget_rate: hooks.observe_budget_rate,
             metrics: Arc::default(),
             vote_cache: VoteCache::default(),
+            pool_replies: PoolReplies::default(),
             confirmed_slot: AtomicU64::default(),
             is_stopping: AtomicBool::default(),
         });
@@ -306,6 +312,22 @@ impl Instance {
             submission_sender,
             shared.metrics.clone(),
         );
+        let gateway_pool = match &config.gateway_pool {
+            Some(pool) => {
+                let identity = (&chain.genesis_hash.0[..], &keys.node_key);
+                Some(PoolThread::start(
+                    (config, pool),
+                    identity,
+                    &shared,
+                    &api,
+                    submissions,
+                )?)
+            }
+            None => {
+                tokio::spawn(tasks::forward_submissions(shared.clone(), submissions));
+                None
+            }
+        };
         let (api_config, api_config_receiver) = watch::channel(config.api.clone());
         let reloader = reload::Reloader {
             running: running.clone(),
@@ -319,7 +341,6 @@ impl Instance {
         };
         tokio::spawn(reloader.run(shared.clone(), hangups));
         spawn_api(api_config_receiver, listener, api.clone(), shared.clone())?;
-        tokio::spawn(tasks::forward_submissions(shared.clone(), submissions));
         tokio::spawn(tasks::forward_damaged_heights(
             shared.clone(),
             api.watch_damaged_heights(),
@@ -361,6 +382,7 @@ impl Instance {
             socket,
             transport,
             core_count,
+            gateway_pool,
         })
     }
 
@@ -412,8 +434,11 @@ impl Instance {
                 exit
             })
         });
+        let pool_result = self
+            .gateway_pool
+            .map_or(Ok(()), |mut pool| pool.stop_member());
         shared.database.close();
-        result
+        pool_result.and(result)
     }
 }
 

@@ -21,7 +21,7 @@ use crate::files;
 /// Bound on the submissions that the state machine has not answered. As many more may be queued.
 pub const MAX_OUTSTANDING_SUBMISSION_COUNT: usize = 8192;
 /// Most submissions in one input, which occupies the state machine for a few milliseconds.
-const MAX_SUBMISSION_BATCH_COUNT: usize = 128;
+pub const MAX_SUBMISSION_BATCH_COUNT: usize = 128;
 /// Bounds the events that queries can cause.
 const DAMAGE_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// Time between two checks for damaged objects, and between two requests of their blocks.

@@ -155,7 +155,7 @@ impl EmulatedLink {
 }
 
 /// Returns `None` if the file at `path` is missing or holds `null`.
-fn read_optional_json<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+pub fn read_optional_json<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         bytes => Ok(serde_json::from_slice(&bytes?)?),

@@ -14,7 +14,7 @@ mod send_queue;
 mod socket_loop;
 #[cfg(test)]
 mod tests;
-mod tls;
+pub mod tls;
 mod transport;
 mod udp;
 
@@ -23,6 +23,7 @@ use std::net::{IpAddr, SocketAddr};
 use bytes::{Bytes, BytesMut};
 use surge_protocol::{PeerId, PeerInfo, Priority};
 
+pub use emulation::read_optional_json;
 pub use ingress::IngressPermit;
 pub use socket_loop::Network;
 pub use transport::Transport;

@@ -81,7 +81,7 @@ fn format_alpn_prefix(version: WireVersion) -> String {
     format!("surge/{version}/")
 }
 
-fn parse_key(spki: &[u8]) -> Result<ed25519::PublicKey, Error> {
+pub fn parse_key(spki: &[u8]) -> Result<ed25519::PublicKey, Error> {
     let key = spki
         .strip_prefix(SPKI_PREFIX)
         .and_then(|key| key.try_into().ok());

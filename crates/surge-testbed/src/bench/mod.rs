@@ -40,8 +40,13 @@ pub async fn run_bench(
     reset_directory(&directory)?;
     sizing::check_free_space(plan, &directory)?;
 
-    let endpoints =
+    let mut endpoints =
         process::allocate_loopback_endpoints(plan.nodes.iter().map(|node| node.region))?;
+    let members = &plan.scenario.network.gateway_pool_nodes;
+    let pool_endpoints = process::allocate_loopback_endpoints(members.iter().map(|_| 0))?;
+    for (index, pool_endpoint) in members.iter().zip(pool_endpoints) {
+        endpoints[*index].gateway_pool_address = Some(pool_endpoint.address);
+    }
     let clock = RunClock {
         start_time_s: get_unix_time_s() + sizing::estimate_start_duration_s(plan),
     };
@@ -52,6 +57,7 @@ pub async fn run_bench(
         is_emulated: true,
     };
     layout.write_plan(plan, clock.start_time_s, 0..endpoints.len())?;
+    layout.write_gateway_pool()?;
     stalled_clients::configure_token(&plan.faults, &directory)?;
     let start_node = |index| NodeProcess::start(NodeFiles::new(&directory, index));
     let mut nodes = (0..endpoints.len())

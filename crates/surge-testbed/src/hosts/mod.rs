@@ -63,6 +63,7 @@ impl Deployment {
             .zip(self.hosts.resolve_node_addresses()?);
         Ok(nodes
             .map(|(node, address)| Endpoint {
+                gateway_pool_address: None,
                 address,
                 region: node.region,
             })
@@ -89,6 +90,7 @@ impl Deployment {
             "--dir {} is not empty; each run needs a new directory",
             directory.display()
         );
+        self.plan.scenario.network.check_no_gateway_pool()?;
         let endpoints = &self.resolve_endpoints()?;
         let _lock = process::lock_directory(directory)?;
         let layout = NetworkLayout {

@@ -13,7 +13,9 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use surge_api::ApiConfig;
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
-use surge_node::{DelayGroup, LinkEmulation, NodeConfig, PeerConfig};
+use surge_node::{
+    DelayGroup, GatewayPoolConfig, GatewayPoolMember, LinkEmulation, NodeConfig, PeerConfig,
+};
 
 use crate::{
     network::NetworkPlan,
@@ -33,6 +35,9 @@ pub struct Endpoint {
     /// UDP for the node's peers, and TCP for its API.
     pub address: SocketAddr,
     pub region: usize,
+    /// TCP for the other members of the node's gateway pool.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateway_pool_address: Option<SocketAddr>,
 }
 
 impl Endpoint {
@@ -87,7 +92,14 @@ impl NodeFiles {
                 .any(|fault| fault.nodes.contains(&self.index) != fault.nodes.contains(peer))
         };
         let peers = (0..endpoints.len()).filter(is_cut_off);
-        let addresses = peers.map(|peer| endpoints[peer].address).collect_vec();
+        let addresses = (peers.flat_map(|peer| {
+            [
+                Some(endpoints[peer].address),
+                endpoints[peer].gateway_pool_address,
+            ]
+        }))
+        .flatten()
+        .collect_vec();
         write_transient_json(&self.partition_file, &addresses)
     }
 
@@ -174,6 +186,36 @@ impl NetworkLayout<'_> {
         write_files().with_context(|| format!("cannot write {}", files.directory.display()))
     }
 
+    /// Makes the nodes whose endpoints have a `gateway_pool_address` one pool. Their files must exist.
+    pub fn write_gateway_pool(&self) -> Result<()> {
+        let addresses = (self.endpoints.iter().enumerate())
+            .filter_map(|(index, endpoint)| {
+                Some((
+                    NodeFiles::new(self.directory, index),
+                    endpoint.gateway_pool_address?,
+                ))
+            })
+            .collect_vec();
+        let create_member = |(files, address): &(NodeFiles, SocketAddr)| {
+            let keys = surge_node::read_keys(&files.directory.join(KEYS_FILE))?;
+            anyhow::Ok(GatewayPoolMember {
+                address: address.to_string(),
+                node_key: keys.node_key.public_key(),
+            })
+        };
+        let members: Vec<_> = addresses.iter().map(create_member).try_collect()?;
+        for (files, address) in addresses {
+            let mut config = self.create_config(files.index);
+            config.gateway_pool = Some(GatewayPoolConfig {
+                listen_address: address,
+                members: members.clone(),
+            });
+            replace_file(&files.config_file, toml::to_string(&config)?.as_bytes())
+                .with_context(|| format!("cannot write {}", files.config_file.display()))?;
+        }
+        Ok(())
+    }
+
     fn create_config(&self, index: usize) -> NodeConfig {
         let endpoint = &self.endpoints[index];
         let get_address = |node: usize| self.endpoints[node].address.to_string();
@@ -204,6 +246,7 @@ impl NetworkLayout<'_> {
                 snapshot_threshold_s: self.settings.snapshot_threshold_s,
             },
             api: ApiConfig::new(get_listen_address(endpoint.address)),
+            gateway_pool: None,
             link_emulation: self
                 .is_emulated
                 .then(|| self.create_link_emulation(index, endpoint.region)),

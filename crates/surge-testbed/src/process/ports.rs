@@ -35,7 +35,11 @@ pub fn allocate_loopback_endpoints(regions: impl Iterator<Item = usize>) -> Resu
         let address = addresses
             .next()
             .with_context(|| format!("too few loopback ports in {PORT_RANGE:?} are free"))?;
-        Ok(Endpoint { address, region })
+        Ok(Endpoint {
+            address,
+            region,
+            gateway_pool_address: None,
+        })
     };
     regions.map(allocate_endpoint).collect()
 }

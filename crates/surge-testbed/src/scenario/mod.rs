@@ -57,6 +57,8 @@ pub struct NetworkSettings {
     pub relay_count: usize,
     /// If not empty, the only nodes to which the relays connect.
     pub relay_peers: Vec<usize>,
+    /// The nodes that form a pool of gateways.
+    pub gateway_pool_nodes: Vec<usize>,
     /// If it is positive, it sets `relay_count`, and each pool connects only to its own relays.
     pub relays_per_pool: usize,
     /// Whether those relays are in the region of their pool.
@@ -97,6 +99,7 @@ impl Default for NetworkSettings {
             relays_per_pool: 0,
             colocate_relays: false,
             relay_peers: Vec::new(),
+            gateway_pool_nodes: Vec::new(),
             link_mbit_s: 10.0,
             relay_link_mbit_s: None,
             slow_link_mbit_s: None,
@@ -231,8 +234,29 @@ impl NetworkSettings {
         relay_peers.chain(own_relays.filter(move |_| node < pool_count))
     }
 
+    pub(crate) fn check_no_gateway_pool(&self) -> Result<()> {
+        ensure!(
+            self.gateway_pool_nodes.is_empty(),
+            "only `surge bench` on one machine supports network.gateway_pool_nodes"
+        );
+        Ok(())
+    }
+
     pub(crate) fn validate(&self) -> Result<()> {
         check_range("network.node_count", self.node_count, 1..=MAX_NODE_COUNT)?;
+        let members = std::collections::BTreeSet::from_iter(&self.gateway_pool_nodes);
+        if let Some(&&last) = members.last() {
+            check_range(
+                "an element of network.gateway_pool_nodes",
+                last,
+                0..=self.node_count - 1,
+            )?;
+            check_range(
+                "the number of network.gateway_pool_nodes",
+                members.len() as f64,
+                surge_node::GATEWAY_POOL_SIZE_RANGE,
+            )?;
+        }
         check_range(
             "network.relay_count",
             self.relay_count,

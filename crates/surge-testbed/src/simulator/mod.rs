@@ -92,6 +92,7 @@ pub fn simulate(
     settings: &Settings,
     mut on_progress: impl FnMut(Progress) + Send,
 ) -> Result<Simulation> {
+    plan.scenario.network.check_no_gateway_pool()?;
     let default_thread_count = (plan.nodes.len() / MIN_HOSTS_PER_THREAD)
         .min(thread::available_parallelism()?.get())
         .clamp(1, MAX_DEFAULT_THREAD_COUNT);

@@ -19,6 +19,12 @@ pub enum KeyCommand {
     Create(AddressOptions),
     /// Prints the address that receives payments. With a stake key, its funds count as stake.
     Address(AddressOptions),
+    /// Prints a node's public key, by which the other members of a gateway pool know it.
+    Node {
+        /// The node's `keys_file`.
+        #[arg(long, value_name = "FILE")]
+        keys_file: PathBuf,
+    },
     /// Prints the address of a stake key's account.
     StakeAddress {
         /// A stake signing key.
@@ -53,6 +59,12 @@ impl KeyCommand {
             }
             Self::Address(AddressOptions { files, network }) => {
                 println!("{}", files.read_keys()?.get_address(network.network_id))
+            }
+            Self::Node { keys_file } => {
+                println!(
+                    "{}",
+                    surge_node::read_keys(&keys_file)?.node_key.public_key()
+                )
             }
             Self::StakeAddress { stake_key, network } => {
                 println!(

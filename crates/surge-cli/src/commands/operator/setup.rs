@@ -117,6 +117,7 @@ impl ConfigCommand {
                 ..PeerConfig::default()
             },
             api: ApiConfig::new(self.api_address),
+            gateway_pool: None,
             link_emulation: None,
         };
         let (chain, _) = genesis
