@@ -53,8 +53,8 @@ def run_process(*command):
 
 
 @contextlib.contextmanager
-def run_devnet(directory, node_count=3):
-    arguments = ["devnet", "--nodes", str(node_count), "--confirmation-depth", "2"]
+def run_devnet(directory, node_count=3, *options):
+    arguments = ["devnet", "--nodes", str(node_count), "--confirmation-depth", "2", *options]
     with run_process(os.environ["SURGE_BINARY"], *arguments, "--dir", directory) as process:
         assert any("is ready" in line for line in process.stdout), "surge devnet has exited"
         yield json.loads((directory / "devnet.json").read_bytes())

@@ -102,7 +102,9 @@ impl Cluster {
             lost_packets: Vec::new(),
         };
         cluster.end_faults();
-        cluster.run_until(|cluster| cluster.count_available() == member_count);
+        cluster.run_until(|cluster| {
+            cluster.count_available() == member_count && cluster.find_leader().is_some()
+        });
         cluster
     }
 

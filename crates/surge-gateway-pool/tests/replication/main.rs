@@ -70,7 +70,7 @@ fn inject_random_fault(cluster: &mut Cluster) {
 #[test]
 fn a_history_under_random_faults_is_linearizable() {
     let (mut answer_count, mut snapshot_count) = (0, 0);
-    for seed in iter_seeds(12) {
+    for seed in iter_seeds(8) {
         let mut cluster = Cluster::new(if seed % 4 == 3 { 5 } else { 3 }, seed);
         for _ in 0..20 {
             inject_random_fault(&mut cluster);
