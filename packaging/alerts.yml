@@ -140,6 +140,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The history index lags the confirmed block, so histories and /v1/feed wait or answer 503.
+      - alert: SurgeGatewayPoolDegraded
+        expr: surge_gateway_pool_reachable_members < surge_gateway_pool_members or surge_gateway_pool_available == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A member of the gateway pool is unreachable or behind, so one more failure can stop the pool.
+      - alert: SurgeGatewayPoolUnstable
+        expr: changes(surge_gateway_pool_term[10m]) > 5
+        labels: { severity: warning }
+        annotations:
+          summary: The gateway pool keeps electing leaders. Check the links between its members, and their disks and CPUs.
       - alert: SurgeKesKeyExpiring
         expr: (surge_kes_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         labels: { severity: warning }
