@@ -49,7 +49,7 @@ fn find_spender(store: &Store, input: u64) -> Option<(Spend, Record)> {
 #[derive(Default)]
 struct State {
     memory: Store,
-    writes: Vec<(Vec<(Spend, Record)>, oneshot::Sender<()>)>,
+    writes: Vec<(Store, oneshot::Sender<()>)>,
     is_leader: bool,
 }
 
@@ -151,13 +151,13 @@ impl Host for ModelHost {
     }
 
     fn apply_changes(&self, changes: Vec<Bytes>, _: bool) -> BoxFuture<'static, ()> {
-        let records = Vec::from_iter(
+        let records = Store::from_iter(
             changes
                 .iter()
                 .map(|bytes| postcard::from_bytes(bytes).unwrap()),
         );
         let ((sender, receiver), mut state) = (oneshot::channel(), self.state.lock());
-        state.memory.extend(records.iter().copied());
+        state.memory.extend(records.clone());
         state.writes.push((records, sender));
         receiver.map(Result::unwrap).boxed()
     }
