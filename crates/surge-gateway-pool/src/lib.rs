@@ -27,5 +27,5 @@ mod supervisor;
 pub use host::{ChainPosition, Host, HostStatus, Refusal, Submission, Transport};
 pub use log::{LogDisk, LogFiles, LogRecord, WriteCallback};
 pub use member::{Member, MemberConfig, MemberReport};
-pub use message::{MemberId, Request, Response};
+pub use message::{MemberId, Request, Response, TransferStep};
 pub use submission::SubmitFailure;

@@ -18,7 +18,7 @@ use crate::{
     barrier::BarrierRequest,
     locks::KeyLocks,
     log::Log,
-    message::{LogId, MemberStatus, Types, create_snapshot},
+    message::{LogId, MemberStatus, TransferStep, Types, create_snapshot},
     network::Network,
     submission::MAX_SUBMISSION_COUNT,
 };
@@ -139,6 +139,7 @@ impl Member {
         let network = Network {
             transport: self.transport.clone(),
             host: self.host.clone(),
+            transfer_count: Arc::default(),
         };
         let (log, machine) = (self.log.clone(), StateMachine(self.applier.clone()));
         let raft = Raft::new(
@@ -259,18 +260,16 @@ impl Member {
             Request::TransferLeader(request) if self.required_log_id.lock().is_none() => {
                 Response::TransferLeader(raft?.handle_transfer_leader(request).await.ok()?)
             }
-            Request::ImportChanges {
-                snapshot_id,
-                changes,
-            } => {
+            Request::Snapshot(transfer, step) => {
                 raft.and(self.host.get_status().position)?;
-                self.applier.import_changes(snapshot_id, changes).await;
-                Response::Imported
-            }
-            Request::InstallSnapshot { vote, snapshot_id } => {
-                let snapshot = create_snapshot(snapshot_id, self.config.member_count);
+                let is_last = matches!(step, TransferStep::Finish);
+                self.applier.continue_transfer(transfer, step).await?;
+                if !is_last {
+                    return Some(Response::Imported);
+                }
+                let snapshot = create_snapshot(transfer.snapshot_id, self.config.member_count);
                 raft?
-                    .install_full_snapshot(vote, snapshot)
+                    .install_full_snapshot(transfer.vote, snapshot)
                     .await
                     .ok()?
                     .into()

@@ -79,14 +79,22 @@ pub enum Request {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),
-    ImportChanges {
-        snapshot_id: LogId,
-        changes: Vec<Bytes>,
-    },
-    InstallSnapshot {
-        vote: Vote,
-        snapshot_id: LogId,
-    },
+    Snapshot(Transfer, TransferStep),
+}
+
+/// Identifies one attempt to send a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    pub vote: Vote,
+    pub snapshot_id: LogId,
+    pub attempt_number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TransferStep {
+    Begin,
+    Import(Vec<Bytes>),
+    Finish,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,13 @@
 //! Sends Raft's requests through the [`Transport`].
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use futures_util::StreamExt;
 use openraft::{
@@ -16,7 +23,7 @@ use tokio::time::timeout;
 
 use crate::{
     Host, MemberId, Request, Response, Transport,
-    message::{FIRST_LOG_ID, Snapshot, Types, Vote},
+    message::{FIRST_LOG_ID, Snapshot, Transfer, TransferStep, Types, Vote},
 };
 
 /// Raft's own timeout is the heartbeat interval, which a slow disk exceeds.
@@ -28,6 +35,7 @@ const SNAPSHOT_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Network {
     pub transport: Arc<dyn Transport>,
     pub host: Arc<dyn Host>,
+    pub transfer_count: Arc<AtomicU64>,
 }
 
 pub struct Connection {
@@ -71,23 +79,22 @@ impl Connection {
         vote: Vote,
         snapshot: Snapshot,
     ) -> Result<Vote, Unreachable<Types>> {
-        let snapshot_id = snapshot.meta.last_log_id.unwrap_or(FIRST_LOG_ID);
-        // The empty part finds out whether the target accepts any, before the store is read.
-        let (mut parts, mut next_part) = (self.network.host.read_snapshot(), Some(Ok(Vec::new())));
-        while let Some(changes) = next_part {
-            let changes = changes.map_err(create_error)?;
-            let duration = match changes.is_empty() {
-                true => REQUEST_TIMEOUT,
-                false => SNAPSHOT_REQUEST_TIMEOUT,
-            };
-            let request = Request::ImportChanges {
-                snapshot_id,
-                changes,
-            };
-            exchange!(self, duration, request, Response::Imported => ())?;
-            next_part = parts.next().await;
+        let transfer = Transfer {
+            vote,
+            snapshot_id: snapshot.meta.last_log_id.unwrap_or(FIRST_LOG_ID),
+            attempt_number: self.network.transfer_count.fetch_add(1, Ordering::Relaxed),
+        };
+        let request = Request::Snapshot(transfer, TransferStep::Begin);
+        exchange!(self, REQUEST_TIMEOUT, request, Response::Imported => ())?;
+        let mut parts = self.network.host.read_snapshot();
+        while let Some(changes) = parts.next().await {
+            let request = Request::Snapshot(
+                transfer,
+                TransferStep::Import(changes.map_err(create_error)?),
+            );
+            exchange!(self, SNAPSHOT_REQUEST_TIMEOUT, request, Response::Imported => ())?;
         }
-        let request = Request::InstallSnapshot { vote, snapshot_id };
+        let request = Request::Snapshot(transfer, TransferStep::Finish);
         exchange!(self, SNAPSHOT_REQUEST_TIMEOUT, request, Response::InstallSnapshot(vote) => vote)
     }
 }

@@ -238,11 +238,13 @@ impl Cluster {
         });
         self.run_for(500);
         let store = self.machines[0].store.lock().clone();
-        assert!(
-            self.machines
-                .iter()
-                .all(|machine| *machine.store.lock() == store)
-        );
+        for (index, machine) in self.machines.iter().enumerate() {
+            let other = machine.store.lock();
+            let spend = (store.keys().chain(other.keys()))
+                .find(|spend| store.get(spend) != other.get(spend));
+            let records = spend.map(|spend| (spend, store.get(spend), other.get(spend)));
+            assert_eq!(records, None, "members 0 and {index} differ");
+        }
         check_history(&self.operations.lock(), &store).unwrap();
     }
 
@@ -301,8 +303,10 @@ impl Cluster {
                 self.lost_packets.push(packet)
             }
             (Packet::Request(request, reply), Some(process)) => {
-                self.snapshot_count +=
-                    usize::from(matches!(request, Request::InstallSnapshot { .. }));
+                self.snapshot_count += usize::from(matches!(
+                    request,
+                    Request::Snapshot(_, TransferStep::Finish)
+                ));
                 let (member, outbox) = (process.member.clone(), self.outbox.clone());
                 process.runtime.spawn(async move {
                     let response = Some(member.handle_request(request).await);

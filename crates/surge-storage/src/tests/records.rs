@@ -133,6 +133,32 @@ fn a_final_expiry_is_durable_only_after_a_sync() {
 }
 
 #[test]
+fn pages_of_admissions_include_one_that_closes_meanwhile() {
+    let fixture = Fixture::new();
+    let mut payments = fixture.create_payments(0..6);
+    payments.sort_by_key(|payment| payment.id());
+    let records =
+        (payments.iter()).map(|payment| create_admission(payment, AdmissionStatus::Pending));
+    fixture.write_durably(&Vec::from_iter(records));
+    let (mut cursor, mut ids) = (Some(crate::AdmissionCursor::default()), Vec::new());
+    while let Some(start) = cursor {
+        let reader = fixture.database.read().unwrap();
+        let admissions;
+        (admissions, cursor) = reader.list_admissions(start, 1).unwrap();
+        assert!(admissions.len() <= 1);
+        ids.extend(admissions.iter().map(|admission| admission.id));
+        let closed = payments[4..].iter();
+        fixture.write_durably(&Vec::from_iter(
+            closed.map(|payment| create_admission(payment, create_expiry(true))),
+        ));
+    }
+    assert_eq!(
+        ids,
+        Vec::from_iter(payments.iter().map(|payment| payment.id()))
+    );
+}
+
+#[test]
 fn admission_ends_confirmed_or_finally_expired() {
     let mut fixture = Fixture::new();
     let payments = fixture.create_payments(0..4);

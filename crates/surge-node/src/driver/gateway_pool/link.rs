@@ -77,13 +77,7 @@ impl Links {
     ) -> Result<Arc<Self>, rustls::Error> {
         let (client, server) = tls::build_configs(node_key, pool_id)?;
         let connector = TlsConnector::from(Arc::new(client));
-        let links = Vec::from_iter(members.into_iter().map(|member| {
-            Arc::new(Link {
-                member,
-                requests: Mutex::default(),
-                is_blocked: AtomicBool::default(),
-            })
-        }));
+        let links = Vec::from_iter(members.into_iter().map(Link::new));
         for link in (links.iter()).filter(|link| link.member.node_key != node_key.public_key()) {
             tokio::spawn(link.clone().keep_dialing(connector.clone()));
         }
@@ -144,6 +138,14 @@ impl Transport for Links {
 }
 
 impl Link {
+    fn new(member: GatewayPoolMember) -> Arc<Self> {
+        Arc::new(Self {
+            member,
+            requests: Mutex::default(),
+            is_blocked: AtomicBool::default(),
+        })
+    }
+
     async fn keep_dialing(self: Arc<Self>, connector: TlsConnector) {
         let mut next_warning_time = Instant::now() + CONNECT_TIMEOUT;
         loop {
@@ -254,5 +256,45 @@ async fn follow_partitions(path: PathBuf, links: Vec<Arc<Link>>) {
             }
         }
         sleep(RETRY_DELAY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether the server accepts the client, and whether the client accepts the server. The
+    /// members have the keys of seeds 0 and 1, and each side has a seed and a pool id.
+    async fn shake_hands(client: (u8, u8), server: (u8, u8)) -> (bool, bool) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let create_key = |seed| ed25519::SecretKey::from_seed(&[seed; 32]);
+        let build_configs =
+            |(seed, id)| tls::build_configs(&create_key(seed), &Hash32([id; 32])).unwrap();
+        let links = [0, 1].map(|seed| {
+            Link::new(GatewayPoolMember {
+                address: listener.local_addr().unwrap().to_string(),
+                node_key: create_key(seed).public_key(),
+            })
+        });
+        let server = Links {
+            links: links.to_vec(),
+            acceptor: Arc::new(build_configs(server).1).into(),
+        };
+        let accept_client = async {
+            let stream = listener.accept().await.unwrap().0;
+            server.authenticate_member(stream).await.is_ok()
+        };
+        let connector = Arc::new(build_configs(client).0).into();
+        let (is_client_accepted, _) =
+            tokio::join!(accept_client, links[1].send_requests(&connector));
+        (is_client_accepted, links[1].requests.lock().is_some())
+    }
+
+    #[tokio::test(flavor = "current_thread")]
+    async fn both_sides_need_a_listed_key_and_the_same_pool() {
+        assert_eq!(shake_hands((0, 0), (1, 0)).await, (true, true));
+        assert!(!shake_hands((2, 0), (1, 0)).await.0);
+        assert!(!shake_hands((0, 0), (2, 0)).await.1);
+        assert_eq!(shake_hands((0, 0), (1, 1)).await, (false, false));
     }
 }
