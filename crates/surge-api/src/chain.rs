@@ -1,6 +1,7 @@
 //! Queries on the whole selected chain: the unconfirmed blocks in memory, and the store below them.
 
-use std::{cell::RefCell, collections::BTreeMap, fmt, num::NonZero, sync::Arc};
+use std::cell::{OnceCell, RefCell};
+use std::{collections::BTreeMap, fmt, num::NonZero, sync::Arc};
 
 use itertools::Itertools;
 use lru::LruCache;
@@ -105,6 +106,7 @@ pub struct Chain<'a> {
     /// The uncommitted outputs that the transaction of [`Self::align_with_transaction`] names.
     pending_inputs: BTreeMap<OutputReference, Output>,
     cached_blocks: RefCell<LruCache<Height, Arc<BlockRecord>>>,
+    shared_tip: OnceCell<Arc<AppliedBlock>>,
 }
 
 impl<'a> Chain<'a> {
@@ -125,7 +127,8 @@ impl<'a> Chain<'a> {
             gap: store.get_history_gap()?,
             store,
             pending_inputs: BTreeMap::new(),
-            cached_blocks: RefCell::new(LruCache::new(CACHED_BLOCK_COUNT)),
+            cached_blocks: RefCell::new(LruCache::sparse(CACHED_BLOCK_COUNT)),
+            shared_tip: OnceCell::new(),
         })
     }
 
@@ -136,7 +139,27 @@ impl<'a> Chain<'a> {
 
     /// Returns the tip, for an answer that claims to be complete and current.
     pub fn get_verified_tip(&self) -> ApiResult<&AppliedBlock> {
-        self.require_evidence().map(|()| self.view.tip().as_ref())
+        self.require_evidence().map(|()| self.get_shared_tip())
+    }
+
+    /// Returns a copy of the tip whose ledger lists its hundreds of layers once, for all queries.
+    fn get_shared_tip(&self) -> &AppliedBlock {
+        self.shared_tip.get_or_init(|| {
+            let (tip, shared) = (self.view.tip(), self.state.shared_tip.lock().clone());
+            match shared.filter(|shared| shared.hash == tip.hash) {
+                Some(shared) => shared,
+                // A copy would not follow the store's changes.
+                None if !tip.ledger.has_final_index() => tip.clone(),
+                None => {
+                    let mut shared = AppliedBlock::clone(tip);
+                    shared.ledger = tip.ledger.share_layers();
+                    let shared = Arc::new(shared);
+                    let previous = self.state.shared_tip.lock().replace(shared.clone());
+                    drop(previous);
+                    shared
+                }
+            }
+        })
     }
 
     /// Returns the state that a transaction submitted now would meet.
@@ -194,7 +217,10 @@ impl<'a> Chain<'a> {
     }
 
     pub fn get_block_hash(&self, height: Height) -> ApiResult<BlockHash> {
-        Ok(self.get_cached_block(height)?.block.hash)
+        match self.view.get_block(height) {
+            Some(block) => Ok(block.hash),
+            None => Ok(self.get_cached_block(height)?.block.hash),
+        }
     }
 
     /// Returns the height of the first block from `slot` on, or the height after the tip.
@@ -323,10 +349,16 @@ impl<'a> Chain<'a> {
 
     /// Returns the block that has created an output, if the node knows its header.
     pub fn find_block_hash(&self, reference: &OutputReference) -> ApiResult<Option<BlockHash>> {
-        match self
-            .locate_creator(reference)?
-            .map(|location| location.height)
-        {
+        // Both lookups avoid a search of every unconfirmed block's ids.
+        let height = (self.get_shared_tip().ledger.find_recent_height(reference)).or_else(|| {
+            let location = self.locate_confirmed(&reference.transaction_id);
+            Some(location.ok()??.height)
+        });
+        let height = match height {
+            None => (self.locate_creator(reference)?).map(|location| location.height),
+            height => height,
+        };
+        match height {
             Some(height) if self.gap.contains(height) => Ok(self
                 .store
                 .get_block(height)?

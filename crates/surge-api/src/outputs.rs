@@ -143,6 +143,8 @@ pub async fn maintain_indexes(state: Arc<ApiState>) {
     while receiver.changed().await.is_ok() {
         let (state, view) = (state.clone(), state.get_view().chain);
         let update = move || {
+            let previous_tip = (state.shared_tip.lock()).take_if(|tip| tip.hash != view.tip().hash);
+            drop(previous_tip);
             view.tip().ledger.index_layers();
             state.output_lists.follow_chain(&view, Instant::now());
         };

@@ -81,6 +81,8 @@ pub struct ApiState {
     pub(super) block_totals: BlockTotals,
     pub(super) pending: PendingTransactions,
     pub(super) subscriptions: SubscriptionHub,
+    /// See `Chain::get_shared_tip`.
+    pub(super) shared_tip: Mutex<Option<Arc<AppliedBlock>>>,
     pub(super) fee_floor: Mutex<FeeFloor>,
     pub(super) output_lists: OutputLists,
     pub(super) history_spans: SpanCache,
@@ -130,6 +132,7 @@ impl ApiState {
             indexer: Indexer::new(confirmed),
             block_totals: BlockTotals::default(),
             subscriptions: SubscriptionHub::default(),
+            shared_tip: Mutex::default(),
             fee_floor: Mutex::default(),
             output_lists: OutputLists::default(),
             history_spans: SpanCache::default(),

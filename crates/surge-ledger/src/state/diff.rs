@@ -235,7 +235,7 @@ impl LedgerDiff {
         reason = "the key index holds only indexes of `outputs`"
     )]
     pub fn find_created(&self, key: &OutputKey) -> Vec<OutputReference> {
-        let candidates = self.get_key_index().iter_candidates(&key.to_prefix());
+        let candidates = self.get_key_index().iter_candidates(key.hash_prefix());
         let resolve_candidate = |index| {
             let transaction_index = self
                 .output_ends

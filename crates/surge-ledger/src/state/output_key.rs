@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use itertools::{Either, Itertools};
 
-use super::filter::HASHER;
+use super::filter::{BloomFilter, FilterKey, HASHER};
 use super::{CreatedOutput, LedgerState};
 use crate::{Address, AssetId, Credential, Output, OutputReference};
 use surge_crypto::Hash28;
@@ -37,6 +37,10 @@ impl OutputKey {
             Self::Asset(asset) => encode_asset((asset.policy, &asset.name)),
             Self::ReferenceScript(hash) => [&[REFERENCE_SCRIPT_TAG], &hash.0[..]].concat(),
         }
+    }
+
+    pub(super) fn hash_prefix(&self) -> u64 {
+        HASHER.hash_one(&self.to_prefix()[..])
     }
 
     /// Returns whether the index entry with this key's prefix and `qualifier` belongs to the key.
@@ -108,36 +112,45 @@ fn encode_qualifier(address_bytes: &[u8]) -> Vec<u8> {
     .concat()
 }
 
-/// The hash of each prefix of a diff's outputs, with the index of that output, in ascending order.
+/// Finds the outputs of a diff by the hashes of their prefixes.
 #[derive(Clone, Debug)]
-pub(super) struct KeyIndex(Box<[(u32, u32)]>);
+pub(super) struct KeyIndex {
+    /// A part of each hash, with the index of its output, in ascending order.
+    entries: Box<[(u32, u32)]>,
+    /// Most of the hundreds of layers lack a key, and a search would take ten cache misses in each.
+    filter: BloomFilter,
+}
 
 impl KeyIndex {
     pub fn new<'a>(outputs: impl Iterator<Item = CreatedOutput<'a>>) -> Self {
-        let mut entries = Vec::new();
+        let (mut entries, mut keys) = (Vec::new(), Vec::new());
         for (output, index) in outputs.zip(0..) {
-            let add_entry = |prefix: &[u8], _: &[u8]| entries.push((hash_prefix(prefix), index));
-            output.to_output().visit_index_entries(add_entry);
+            output.to_output().visit_index_entries(|prefix, _| {
+                let hash = HASHER.hash_one(prefix);
+                entries.push((hash as u32, index));
+                keys.push(FilterKey::from_hash(hash));
+            });
         }
         entries.sort_unstable();
         entries.dedup();
-        Self(entries[..].into())
+        let mut filter = BloomFilter::new(keys.len());
+        filter.extend(keys);
+        Self {
+            entries: entries[..].into(),
+            filter,
+        }
     }
 
-    /// Iterates in ascending order over the indexes of the outputs that may have `prefix`.
+    /// Iterates in ascending order over the indexes of the outputs whose prefix may have `hash`.
     #[expect(
         clippy::indexing_slicing,
         reason = "a partition point is at most the length"
     )]
-    pub fn iter_candidates(&self, prefix: &[u8]) -> impl Iterator<Item = usize> + use<'_> {
-        let hash = hash_prefix(prefix);
-        let entries = self.0[self.0.partition_point(|entry| entry.0 < hash)..].iter();
+    pub fn iter_candidates(&self, hash: u64) -> impl Iterator<Item = usize> + use<'_> {
+        let (entries, hash) = (&self.entries, hash as u32);
+        let entries = entries[entries.partition_point(|entry| entry.0 < hash)..].iter();
         entries.map_while(move |entry| (entry.0 == hash).then_some(entry.1 as usize))
     }
-}
-
-fn hash_prefix(prefix: &[u8]) -> u32 {
-    HASHER.hash_one(prefix) as u32
 }
 
 impl LedgerState {
@@ -161,7 +174,7 @@ impl LedgerState {
         unordered_heights: Range<u64>,
         is_reversed: bool,
     ) -> impl Iterator<Item = OutputReference> {
-        let view = self.utxo.get_view();
+        let view = self.utxo.get_shared_view();
         let base = match &view.base.table {
             Some(table) => table.iter_references(key, unordered_heights, is_reversed),
             None => {
@@ -176,13 +189,22 @@ impl LedgerState {
                 ))
             }
         };
-        let layered = iter_in_direction(view.diffs.clone(), !is_reversed)
+        let filter_key = FilterKey::from_hash(key.hash_prefix());
+        let diffs =
+            (view.diffs.iter()).filter(|diff| diff.get_key_index().filter.may_contain(filter_key));
+        let layered = iter_in_direction(diffs.cloned().collect(), !is_reversed)
             .flat_map(move |diff| iter_in_direction(diff.find_created(key), is_reversed));
         let references = match is_reversed {
             false => Either::Left(base.chain(layered)),
             true => Either::Right(layered.chain(base)),
         };
         references.filter(move |reference| !view.is_spent_by_layer(reference))
+    }
+
+    /// Returns whether the store will never give this state a better index or order of its outputs.
+    pub fn has_final_index(&self) -> bool {
+        let table = self.utxo.get_view().base.table;
+        table.is_some_and(|table| table.has_index() && table.get_unpositioned_heights().is_empty())
     }
 
     /// Indexes the state's layers now, so that the next [`Self::iter_references`] need not.

@@ -96,6 +96,12 @@ impl LedgerState {
         .then_some(position)
     }
 
+    /// Returns the height of the block that created an unspent output, if a layer in memory has it.
+    pub fn find_recent_height(&self, reference: &OutputReference) -> Option<u64> {
+        let positions = (self.utxo.get_shared_view()).get_layer_positions(&[*reference]);
+        positions.into_iter().next()?.map(get_height)
+    }
+
     /// Adds the positions of the current block to the state hash. That block applied `diffs` to `parent`.
     pub fn hash_positions<'a>(
         &mut self,

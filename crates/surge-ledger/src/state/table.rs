@@ -56,8 +56,8 @@ impl Output {
 impl LedgerState {
     /// See [`OutputTable::get_unpositioned_heights`]. For one state, the range only shrinks.
     pub fn get_unpositioned_heights(&self) -> Range<u64> {
-        let table = self.utxo.get_view().base.table;
-        table.map_or(0..0, |table| table.get_unpositioned_heights())
+        let view = self.utxo.get_shared_view();
+        (view.base.table.as_ref()).map_or(0..0, |table| table.get_unpositioned_heights())
     }
 
     /// Returns whether [`Self::iter_provisional_references`] sorts `reference` by reference, and not

@@ -196,11 +196,18 @@ impl UtxoView {
     }
 
     /// Returns the position of each of `references`, which are known to be unspent.
+    pub fn get_positions(&self, references: &[OutputReference]) -> Vec<Option<Position>> {
+        iter::zip(references, self.get_layer_positions(references))
+            .map(|(reference, position)| position.or_else(|| self.base.get_position(reference)))
+            .collect()
+    }
+
+    /// Like [`Self::get_positions`], for the outputs that a layer has created.
     #[expect(
         clippy::indexing_slicing,
         reason = "the lists of layers are parallel, and `positions` has one element per reference"
     )]
-    pub fn get_positions(&self, references: &[OutputReference]) -> Vec<Option<Position>> {
+    pub fn get_layer_positions(&self, references: &[OutputReference]) -> Vec<Option<Position>> {
         let mut positions = vec![None; references.len()];
         for (layer_index, index) in self.probe_filters(references) {
             positions[index] = positions[index].or_else(|| {
@@ -208,9 +215,7 @@ impl UtxoView {
                 Some(advance_position(self.first_positions[layer_index], offset))
             });
         }
-        iter::zip(references, positions)
-            .map(|(reference, position)| position.or_else(|| self.base.get_position(reference)))
-            .collect()
+        positions
     }
 
     /// Returns the index of each layer, newest first, with that of each of `references` that it may affect.
