@@ -13,7 +13,7 @@ use axum::extract::Request;
 use axum::http::header;
 use axum::response::Response;
 use bytes::Bytes;
-use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::stream::{FuturesUnordered, SplitSink, SplitStream};
 use futures_util::{FutureExt, SinkExt, Stream, StreamExt, TryStreamExt};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
@@ -21,7 +21,7 @@ use parking_lot::RwLock;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::frame::Frame;
@@ -38,7 +38,8 @@ use super::quota::{BodyKind, ClientQuota, Reservation};
 
 /// The header and the mask of a client's control frame.
 const CONTROL_HEADER_BYTES: usize = 6;
-/// Shorter than the idle timeouts of common proxies. A ping also detects a dead client.
+/// A ping follows this much silence, which is less than the idle timeouts of common proxies. Like
+/// any unacknowledged message, it also detects a dead client.
 const PING_INTERVAL: Duration = Duration::from_secs(25);
 /// Time for which a close frame waits for a client that does not read.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -112,6 +113,13 @@ pub struct WebSocketContext {
     pub is_stopping: watch::Receiver<bool>,
 }
 
+/// Polls `future` only after its own wakeups. A socket's task otherwise polls each rare branch of
+/// a `select!` for every message, which costs a cache miss or a shared lock each.
+pub fn isolate_wakeups<F: Future>(future: F) -> impl Future<Output = F::Output> {
+    (FuturesUnordered::from_iter([future]).into_future())
+        .map(|(output, _)| output.expect("the set has one future"))
+}
+
 pub fn is_upgrade(request: &Request) -> bool {
     (request.headers().get(header::UPGRADE))
         .is_some_and(|protocol| protocol.as_bytes().eq_ignore_ascii_case(b"websocket"))
@@ -161,7 +169,10 @@ async fn run_socket<F: Future<Output = Closure>>(
     let (sink, messages) = Socket::from_raw_socket(stream, Role::Server, Some(config))
         .await
         .split();
-    let writer = MessageWriter(Arc::new(Mutex::new(sink)));
+    let writer = MessageWriter(Arc::new(Mutex::new(Sink {
+        frames: sink,
+        sent_at: Instant::now(),
+    })));
     let (messages, expects_pong) = (Arc::new(Mutex::new(messages)), Arc::default());
     let reader = MessageReader {
         messages: messages.clone(),
@@ -171,19 +182,26 @@ async fn run_socket<F: Future<Output = Closure>>(
         access: context.access.clone(),
         client: context.client.clone(),
     };
+    let wait_for_interruption = async {
+        tokio::select! {
+            closure = writer.send_pings(&expects_pong) => closure,
+            () = connection.wait_for_eviction() => {
+                metrics.evicted_connections.inc();
+                Closure::new(CloseCode::Again, "evicted from the full connection table")
+            }
+            () = wait_for_revocation(context.access, context.client) => {
+                Closure::new(CloseCode::Policy, "a reload has revoked the client's access")
+            }
+            () = context.is_stopping.wait_for(|is_stopping| *is_stopping).map(drop) => {
+                Closure::new(CloseCode::Away, "the node is stopping")
+            }
+        }
+    };
     let closure = tokio::select! {
         closure = serve_socket(reader, writer.clone()) => closure,
-        closure = writer.send_pings(&expects_pong) => closure,
-        () = connection.wait_for_eviction() => {
-            metrics.evicted_connections.inc();
-            Closure::new(CloseCode::Again, "evicted from the full connection table")
-        }
-        () = wait_for_revocation(context.access, context.client) => {
-            Closure::new(CloseCode::Policy, "a reload has revoked the client's access")
-        }
-        () = context.is_stopping.wait_for(|is_stopping| *is_stopping).map(drop) => Closure::new(CloseCode::Away, "the node is stopping"),
+        closure = isolate_wakeups(wait_for_interruption) => closure,
     };
-    let mut sink = writer.0.lock().await;
+    let sink = &mut writer.0.lock().await.frames;
     let close_socket = async {
         // After the client's close frame, this fails, and the flush sends the reply.
         drop(sink.send(Message::Close(Some(closure.frame))).await);
@@ -245,8 +263,20 @@ impl MessageReader {
     }
 }
 
+struct Sink {
+    frames: SplitSink<Socket, Message>,
+    sent_at: Instant,
+}
+
+impl Sink {
+    async fn send_message(&mut self, message: Message) -> Result<(), Error> {
+        self.sent_at = Instant::now();
+        self.frames.send(message).await
+    }
+}
+
 #[derive(Clone)]
-pub struct MessageWriter(Arc<Mutex<SplitSink<Socket, Message>>>);
+pub struct MessageWriter(Arc<Mutex<Sink>>);
 
 impl MessageWriter {
     /// Sends one text message with a frame for each of `fragments`, as fast as the client reads.
@@ -261,7 +291,7 @@ impl MessageWriter {
         while let Some(fragment) = next {
             next = fragments.try_next().await?;
             let frame = Frame::message(fragment, OpCode::Data(kind), next.is_none());
-            sink.send(Message::Frame(frame)).await?;
+            sink.send_message(Message::Frame(frame)).await?;
             kind = Data::Continue;
         }
         Ok(())
@@ -269,9 +299,15 @@ impl MessageWriter {
 
     async fn send_pings(&self, expects_pong: &AtomicBool) -> Closure {
         loop {
-            sleep(PING_INTERVAL).await;
+            let mut sink = self.0.lock().await;
+            let ping_time = sink.sent_at + PING_INTERVAL;
+            if Instant::now() < ping_time {
+                drop(sink);
+                sleep_until(ping_time).await;
+                continue;
+            }
             expects_pong.store(true, Ordering::Relaxed);
-            if let Err(error) = self.0.lock().await.send(Message::Ping(Bytes::new())).await {
+            if let Err(error) = sink.send_message(Message::Ping(Bytes::new())).await {
                 return error.into();
             }
         }

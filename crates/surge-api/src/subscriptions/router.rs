@@ -23,8 +23,9 @@ use crate::error::{ApiError, ApiResult};
 use crate::pending_feed::RESET_REASON;
 use crate::term_index::TermIndex;
 
-/// A subscriber that got no position in this time gets one, which keeps its next resumption short.
-const POSITION_INTERVAL: Duration = Duration::from_secs(30);
+/// A subscriber that got no position in this time gets one, which keeps its next resumption
+/// short. It also replaces the ping of an idle socket, whose pong would cost more.
+const POSITION_INTERVAL: Duration = Duration::from_secs(24);
 
 struct Subscriber {
     mailbox: Arc<Mailbox>,

@@ -30,7 +30,7 @@ use crate::pending_feed::check_availability;
 use crate::quota::{BodyKind, ClientQuota, QuotaExhausted, Reservation};
 use crate::state::QueryClass;
 use crate::types::ErrorBody;
-use crate::websocket::{Closure, MessageReader, MessageWriter};
+use crate::websocket::{Closure, MessageReader, MessageWriter, isolate_wakeups};
 
 /// The memory of one address of one subscriber, in the router's index.
 const TERM_BYTES: usize = 256;
@@ -151,7 +151,7 @@ pub async fn serve_socket(
         writer.send_text(text.into_stream(mailbox.quota.clone(), QueryClass::Feed, reservation))
     });
     let cause = tokio::select! {
-        Err(closure) = session.serve_requests(reader) => return closure,
+        Err(closure) = isolate_wakeups(session.serve_requests(reader)) => return closure,
         result = write_messages => match result {
             Ok(cause) => cause,
             Err(closure) => return closure,
