@@ -74,6 +74,10 @@ pub struct Finality {
     /// The checkpoint that the last demanded proof finalizes.
     demanded_checkpoint: Option<Checkpoint>,
     rounds: Rounds,
+    /// A link whose certificate the vote pool has flooded, and the time until which a step may supersede it.
+    flooded_link: Option<(CheckpointLink, Timestamp)>,
+    /// When the peers get the status that has been deferred for such a step.
+    status_time: Option<Timestamp>,
     catch_up: CatchUp,
 }
 
@@ -127,6 +131,8 @@ impl Finality {
             signed_era_id: record.signed_era_id,
             unknown_votes: (record.has_unknown_votes).then(|| UnknownVotes::new(signing_floor)),
             linked_blocks: None,
+            flooded_link: None,
+            status_time: None,
             demanded_height: None,
             demanded_checkpoint: None,
             config,
@@ -213,6 +219,19 @@ impl Finality {
         (self.restart.as_mut()?.check_block(view))
             .or((self.config.get_slot(now) < first_slot)
                 .then_some(Problem::EraNotStarted(first_slot)))
+    }
+
+    /// Like [`Self::handle_certificate`], for one that the vote pool has sent to every peer.
+    pub fn handle_flooded_certificate(
+        &mut self,
+        effects: &mut Effects,
+        view: &ChainView,
+        certificate: &CheckpointCertificate,
+    ) {
+        let link = certificate.link;
+        self.flooded_link =
+            steps::find_steps_end(&self.config, view, &link).map(|time| (link, time));
+        self.handle_certificate(effects, view, certificate);
     }
 
     /// Stores a verified `certificate`. It takes effect once it is durable.
@@ -311,8 +330,16 @@ impl Finality {
             finalized_height = self.finalized().height,
             "stored a checkpoint"
         );
-        for &peer in self.peers.keys() {
-            self.durable.send_status(effects, peer);
+        let deferral = (self.flooded_link).filter(|(link, _)| link.target == self.justified());
+        self.status_time = Some(deferral.map_or(effects.now, |(_, time)| time));
+        self.send_due_status(effects);
+    }
+
+    fn send_due_status(&mut self, effects: &mut Effects) {
+        if (self.status_time.take_if(|time| *time <= effects.now)).is_some() {
+            for &peer in self.peers.keys() {
+                self.durable.send_status(effects, peer);
+            }
         }
     }
 
@@ -328,6 +355,7 @@ impl Finality {
         keys: Option<&PoolKeys>,
     ) {
         self.rewrite_stale_record(effects, view);
+        self.send_due_status(effects);
         if let Some(keys) = keys {
             self.rounds.departures.finish_replay();
             self.resolve_unknown_votes(effects, view, keys.pool_id);

@@ -3,9 +3,11 @@
 //! A certificate that arrives as the next round begins splits that round's votes between two sources.
 //! Pools therefore take a step only while the round has twice the time left that each vote has needed.
 
-use std::iter;
+use std::{iter, time::Duration};
 
-use surge_consensus::{ChainConfig, Checkpoint, CheckpointLink, Step, Timestamp, VoteSubject};
+use surge_consensus::{
+    ChainConfig, Checkpoint, CheckpointLink, Round, Step, Timestamp, VoteSubject,
+};
 
 use super::get_committee;
 use crate::{ChainView, Effects, votes::VotePool};
@@ -46,12 +48,31 @@ fn find_nominee(
         .then(|| Checkpoint::from_block(block, link.target.round))
 }
 
+/// Returns the time by which timely steps have superseded `link`, unless none follows it.
+pub(super) fn find_steps_end(
+    config: &ChainConfig,
+    view: &ChainView,
+    link: &CheckpointLink,
+) -> Option<Timestamp> {
+    CheckpointLink::for_next_step(link.target, find_nominee(config, view, link)?)?;
+    let (start, length) = get_period(config, link.target.round);
+    Some(start + length * 3 / 4)
+}
+
+fn get_period(config: &ChainConfig, round: Round) -> (Timestamp, Duration) {
+    let start = config.get_round_start(round);
+    (
+        start,
+        config.get_round_start(round + 1).duration_since(start),
+    )
+}
+
 /// Returns whether a pool may still vote for the step of `target` at `now`.
 pub(super) fn is_timely(config: &ChainConfig, target: &Checkpoint, now: Timestamp) -> bool {
-    let [start, end] = [target.round, target.round + 1].map(|round| config.get_round_start(round));
+    let (start, length) = get_period(config, target.round);
     let divisor = match target.step {
         Some(Step::Finalize) => 2,
         _ => 3,
     };
-    now <= start + end.duration_since(start) / divisor
+    now <= start + length / divisor
 }

@@ -279,7 +279,7 @@ impl Node {
             }
             VoteSubject::Heartbeat(_) => {}
             VoteSubject::Checkpoint(link) => {
-                self.finality.handle_certificate(
+                self.finality.handle_flooded_certificate(
                     effects,
                     self.chain.view(),
                     &CheckpointCertificate { link, certificate },
