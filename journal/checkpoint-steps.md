@@ -30,3 +30,9 @@ Simulated, one run each. The first two rows have 60 nodes at 15 tx/s for 300 s, 
 | Mean upload of the busiest node | 0.49 Mb/s | 0.48 Mb/s |
 | 1.5 s disks at 3 of 10 nodes | Nothing is confirmed | Confirms |
 | 0.02 cores at 2 of 6 nodes for 30 s, seeds 0-2 | Breaks `deep_blocks_confirm`, whose limit is six rounds | No violation; confirmed at p99 42-43 s at a depth of 3 |
+
+## The status after each step
+
+The first version sent every peer a status with two certificates after each step. In the small scenario of a faulty fifth on full links of 2 Mb/s, a node then received 416 kB for checkpoints instead of 235 kB,
+and that scenario's test failed. The vote pool floods those certificates anyway, so the status now waits for the round's last step. Over seeds 0-7, the attack's p99 had a mean of 16.0 s with rounds of 2 s,
+18.1 s with the first version and 17.0 s now. Single seeds range from 11 to 24 s, so those differences are within the noise.

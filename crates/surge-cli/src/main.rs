@@ -59,6 +59,7 @@ mod tests {
             include_str!("../../../CHANGELOG.md"),
             include_str!("../../../docs/operating.md"),
             include_str!("../../../docs/pools.md"),
+            include_str!("../../../docs/proofs.md"),
         ];
         let address =
             surge_ledger::Address::from_key(0, &surge_crypto::ed25519::PublicKey([0; 32]))
@@ -84,7 +85,7 @@ mod tests {
             for command in commands {
                 let words = command
                     .split_whitespace()
-                    .take_while(|word| !["#", "2>", "&", "&&"].contains(word));
+                    .take_while(|word| !["#", ">", "2>", "&", "&&"].contains(word));
                 if let Err(error) = super::Arguments::try_parse_from(words) {
                     panic!("{command}\n{error}");
                 }

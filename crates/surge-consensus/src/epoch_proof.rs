@@ -7,13 +7,14 @@ use std::{fmt, str::FromStr, sync::Arc};
 
 use minicbor::{Decode, Encode};
 use surge_crypto::Hash32;
+use surge_crypto::codec::{self, DecodeError};
 use surge_ledger::Epoch;
 
 use crate::chain::StateFields;
 use crate::stake::{ValidatorSet, hash_validators};
 use crate::{
     AppliedBlock, CertificateError, ChainConfig, Checkpoint, CheckpointCertificate, EpochContext,
-    Header, Parameters, StakeSnapshot,
+    FinalizedState, Header, Parameters, StakeSnapshot,
 };
 
 /// The validator sets of one epoch and of the next, by their hashes. Trust starts from one of these.
@@ -181,6 +182,23 @@ impl EpochProof {
         })
     }
 
+    /// Returns what a client needs of the proof that `bytes` encode, or `None` before protocol
+    /// version 5. It skips the stake snapshot, whose keys are slow to decode.
+    pub fn decode_finalized_state(bytes: &[u8]) -> Result<Option<FinalizedState>, DecodeError> {
+        #[derive(Decode)]
+        struct Fields {
+            #[n(0)]
+            certificate: CheckpointCertificate,
+            #[n(2)]
+            state: StateFields,
+        }
+        let Fields { certificate, state } = codec::decode(bytes)?;
+        Ok(state.get_commitments().map(|commitments| FinalizedState {
+            certificate,
+            commitments,
+        }))
+    }
+
     /// Checks the proof against the committee that it states.
     pub fn verify(&self, config: &ChainConfig) -> Result<ProvedEpoch, EpochProofError> {
         ensure!(
@@ -241,7 +259,9 @@ impl EpochProof {
     }
 }
 
-fn has_own_committee(CheckpointCertificate { link, .. }: &CheckpointCertificate) -> bool {
+pub(crate) fn has_own_committee(
+    CheckpointCertificate { link, .. }: &CheckpointCertificate,
+) -> bool {
     link.is_finalizing() && link.source.snapshot_index == link.target.snapshot_index
 }
 

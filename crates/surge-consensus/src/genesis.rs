@@ -186,6 +186,7 @@ impl Genesis {
             Arc::default(),
             None,
             None,
+            None,
         )))
     }
 

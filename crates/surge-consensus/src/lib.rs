@@ -50,6 +50,7 @@ mod body;
 mod bundle;
 mod chain;
 mod checkpoint;
+mod commitments;
 mod committee;
 mod config;
 mod endorser_block;
@@ -60,6 +61,7 @@ mod header;
 mod ids;
 mod keys;
 mod manifest;
+mod mountain_range;
 mod operational_certificate;
 mod parameter_update;
 mod parameters;
@@ -92,7 +94,11 @@ pub use checkpoint::{
     Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter, FinalityState,
     NOMINEE_WEIGHT, Step, VotePosition,
 };
-pub use committee::{Committee, Seat};
+pub use commitments::{
+    CHUNK_TRANSACTION_COUNT, FinalizedState, StateCommitments, TransactionOutcome, TransactionTree,
+    hash_block_leaf, hash_chunk,
+};
+pub use committee::{Committee, CompressedCommittee, CompressedPool, Seat};
 pub use config::{ChainConfig, ConsensusConstants, LaneConstants};
 pub use endorser_block::{
     EbData, EbError, EbWriteSet, SelectionRecord, ValidatedEb, validate_endorser_block,
@@ -104,6 +110,7 @@ pub use header::{Header, HeaderDraft, HeaderFields, MAX_HEADER_BYTES};
 pub use ids::{AnnouncementId, BlockHash, BundleHash, EbHash, Height, Round, SeatIndex};
 pub use keys::{GeneratedPool, KEY_FILE_VERSION, NodeKeys, PoolKeys, generate_pool};
 pub use manifest::{MAX_MANIFEST_BYTES, Manifest, ManifestEntry};
+pub use mountain_range::{MountainRange, NodePosition};
 pub use operational_certificate::{KesError, OperationalCertificate};
 pub use parameter_update::{ProposalError, TIMING_PREFIX};
 pub use parameters::{ChainRule, ConsensusParameters, LaneTiming, Parameters, WorkLimits};

@@ -19,6 +19,16 @@ define_byte_array!(
     Signature, 48
 );
 
+define_byte_array!(
+    /// The encoding of a [`PublicKey`], for code that only hashes or compares keys.
+    CompressedKey, 96
+);
+
+define_byte_array!(
+    /// An encoding of a [`PublicKey`] that is a hundred times faster to decode.
+    UncompressedKey, 192
+);
+
 /// A BLS signing key.
 #[derive(Clone)]
 pub struct SecretKey {
@@ -70,6 +80,16 @@ impl PublicKey {
     /// Returns the compressed point.
     pub fn to_bytes(&self) -> [u8; 96] {
         self.0.compress()
+    }
+
+    /// Returns the uncompressed point.
+    pub fn to_uncompressed(&self) -> UncompressedKey {
+        UncompressedKey(self.0.serialize())
+    }
+
+    /// Decodes a key from a trusted source. It checks the curve, but not the subgroup.
+    pub fn from_trusted(key: &UncompressedKey) -> Result<Self, CryptoError> {
+        (min_sig::PublicKey::deserialize(&key.0).map(Self)).map_err(|_| CryptoError::InvalidKey)
     }
 
     /// Checks that `signature` is this key's signature on `message`.

@@ -67,6 +67,8 @@ pub struct Rules {
     pub has_plutus_v1: bool,
     /// The equivocation wait from the receipt and the least age of a commit are Δ, not 2Δ.
     pub has_short_wait: bool,
+    /// The state hash commits to every applied transaction and to the next committee, for proofs.
+    pub has_proof_commitments: bool,
 }
 
 impl Rules {
@@ -102,6 +104,7 @@ impl Rules {
             has_validator_attestations: version >= ProtocolVersion::V5,
             has_plutus_v1: version >= ProtocolVersion::V5,
             has_short_wait: version >= ProtocolVersion::V5,
+            has_proof_commitments: version >= ProtocolVersion::V5,
         }
     }
 

@@ -32,6 +32,7 @@ mod locations;
 mod migration;
 mod outputs;
 mod priority;
+mod proofs;
 mod prune;
 mod reader;
 mod recovery;

@@ -178,11 +178,15 @@ impl Reader {
         config: &ChainConfig,
         snapshot_index: u64,
     ) -> Result<Option<Committee>> {
-        let key = Prefix::SnapshotVersion.join_number(snapshot_index);
-        // All versions of earlier releases select the same committee.
-        let version = (self.get_value(&self.tables.chain, key)?).unwrap_or(ProtocolVersion::V4);
+        let version = self.get_snapshot_version(snapshot_index)?;
         let snapshot = self.get_stake_snapshot(snapshot_index)?;
         Ok(snapshot.map(|pools| config.select_committee(&pools, version)))
+    }
+
+    pub(crate) fn get_snapshot_version(&self, snapshot_index: u64) -> Result<ProtocolVersion> {
+        let key = Prefix::SnapshotVersion.join_number(snapshot_index);
+        // All versions of earlier releases select the same committee.
+        Ok((self.get_value(&self.tables.chain, key)?).unwrap_or(ProtocolVersion::V4))
     }
 
     /// Returns the confirmed blocks that the indexes of transactions and spends lack.

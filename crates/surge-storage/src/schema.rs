@@ -176,6 +176,12 @@ pub enum Prefix {
     EpochProof = 43,
     /// `chain`: snapshot index to the protocol version of its epoch. Absent before disk format 6.
     SnapshotVersion = 48,
+    /// `chain`: end index and level to a node of the tree of blocks.
+    BlockTreeNode = 56,
+    /// `chain`: the height of that tree's first leaf.
+    BlockTreeStart = 57,
+    /// `chain`: the newest state that its own committee has finalized.
+    FinalizedState = 58,
 }
 
 impl Prefix {

@@ -1,6 +1,7 @@
 //! Turns records into atomic batches.
 
 mod epochs;
+mod proofs;
 mod snapshot_import;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -67,6 +68,8 @@ impl Writer {
             confirmed_blocks: Vec::new(),
             confirmed_objects: HashSet::new(),
             skip_target: None,
+            finality_proofs: BTreeMap::new(),
+            tree_nodes: BTreeMap::new(),
             writer: self,
         };
         records
@@ -158,6 +161,8 @@ struct BatchBuilder<'a> {
     confirmed_objects: HashSet<ObjectKey>,
     /// The block whose UTxO set is staged.
     skip_target: Option<Arc<AppliedBlock>>,
+    finality_proofs: BTreeMap<Height, &'a surge_consensus::CheckpointCertificate>,
+    tree_nodes: BTreeMap<surge_consensus::NodePosition, surge_crypto::Hash32>,
 }
 
 impl<'a> BatchBuilder<'a> {
@@ -202,6 +207,7 @@ impl<'a> BatchBuilder<'a> {
                 self.insert_live(Prefix::Era.to_key().into(), codec::encode(id));
             }
             Record::Finalized(certificate) => {
+                (self.finality_proofs).insert(certificate.link.source.height, certificate);
                 let key = Prefix::Finalized.join_number(certificate.link.source.height);
                 self.batch
                     .insert(&tables.chain, key, codec::encode(certificate));
@@ -307,6 +313,7 @@ impl<'a> BatchBuilder<'a> {
         index_block(&mut self.batch, &self.reader.tables, block);
         self.store_state(block)?;
         self.add_epoch_proof(block)?;
+        self.add_proof_data(block)?;
         self.end_leases(block);
         self.remove_headers(..=block.height);
         // The engine's skip list takes sorted keys with fewer cache misses.

@@ -7,6 +7,7 @@ mod feed;
 mod ledger;
 pub(super) mod node;
 mod pending_feed;
+mod proofs;
 mod stake;
 mod subscriptions;
 mod timing;
@@ -36,6 +37,8 @@ pub fn create_router() -> OpenApiRouter<RouterState> {
         .routes(routes!(transactions::get_transaction_status))
         .routes(routes!(transactions::get_batch_status))
         .routes(routes!(transactions::get_diagnostic_notation))
+        .routes(routes!(proofs::get_proof))
+        .routes(routes!(proofs::get_anchor))
         .routes(routes!(ledger::list_unspent_outputs))
         .routes(routes!(ledger::get_parameters))
         .routes(routes!(timing::get_timing))

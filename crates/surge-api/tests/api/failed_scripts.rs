@@ -18,7 +18,7 @@ const COLLATERAL_RETURN: u64 = 900_000_000;
 
 impl Fixture {
     /// Confirms a block that locks an output under a failing script, and returns a spend of it.
-    fn create_failed_spend(&mut self) -> Transaction {
+    pub fn create_failed_spend(&mut self) -> Transaction {
         self.create_failed_spend_with_return(|_, wallet_address| wallet_address)
     }
 

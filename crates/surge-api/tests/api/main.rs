@@ -19,6 +19,7 @@ mod outputs;
 mod page_benchmark;
 mod paging;
 mod pending_feed;
+mod proofs;
 mod proxy;
 mod pruning;
 mod queries;

@@ -9,6 +9,7 @@ mod key_files;
 mod logging;
 mod paging;
 mod pool_lifecycle;
+mod proofs;
 mod reload;
 mod restart;
 mod retries;

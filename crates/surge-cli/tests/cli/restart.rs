@@ -218,6 +218,10 @@ fn runbook_restarts_the_chain_from_a_backup_and_every_node_replays_it() {
             code == 404
         });
     }
+    let anchor = serde_json::from_value(get_json(&network.nodes[0], "/v1/anchor")).unwrap();
+    let proof = get_json(&network.nodes[0], &format!("{kept_route}/proof"));
+    let proof: surge_verifier::ProofDocument = serde_json::from_value(proof).unwrap();
+    proof.verify(&anchor).unwrap();
     assert_eq!(network.resume_events(3, &kept_block).0, 200);
     let (code, message) = network.resume_events(3, &lost_block);
     assert!(code == 400 && message.contains("has undone"), "{message}");

@@ -10,7 +10,8 @@ use crate::stake::ValidatorSet;
 use crate::{
     AdoptedBlock, Anchor, AppliedBlock, AppliedEb, BlockBody, BlockError, ChainConfig, ChainRule,
     CommitError, CommittedEb, EbCommit, EbData, EbReference, EbWriteSet, EpochContext, Header,
-    Manifest, PraosState, ValidatedEb, VerifiedCommit, VoidBody, adopt_block,
+    Manifest, PraosState, TransactionTree, ValidatedEb, VerifiedCommit, VoidBody, adopt_block,
+    hash_block_leaf,
 };
 
 /// The content of an endorser block that a ranking block commits.
@@ -121,13 +122,18 @@ pub fn execute_block(
         }
         Err(error) => return Err(error),
     };
-    if block.context.parameters.rules().has_hashed_positions {
-        let eb_diffs = effects
-            .endorser_blocks
-            .iter()
-            .map(|applied| &applied.eb.diff);
-        (effects.ledger).hash_positions(&parent.ledger, eb_diffs.chain([&effects.body_diff]));
+    let rules = block.context.parameters.rules();
+    let eb_diffs = (effects.endorser_blocks.iter()).map(|applied| &applied.eb.diff);
+    let diffs = eb_diffs.chain([&effects.body_diff]);
+    if rules.has_hashed_positions {
+        (effects.ledger).hash_positions(&parent.ledger, diffs.clone());
     }
+    let block_tree = rules.has_proof_commitments.then(|| {
+        let transactions = TransactionTree::from_diffs(diffs).compute_range();
+        let mut tree = parent.block_tree.clone().unwrap_or_default();
+        tree.push_leaf(hash_block_leaf(praos.height, praos.hash, &transactions));
+        tree
+    });
     let history_hash =
         is_deferred.then(|| parent.get_outcome().extend_history(parent.history_hash));
     Ok(Arc::new(AppliedBlock {
@@ -141,6 +147,7 @@ pub fn execute_block(
             block.anchors.clone(),
             history_hash,
             void_body,
+            block_tree,
         )
     }))
 }

@@ -29,7 +29,7 @@ pub(crate) use self::summary::StateFields;
 pub use self::summary::{BlockSummary, ChainSummary, RestoreError};
 use crate::{
     Announcement, AnnouncementId, BlockBody, BlockHash, ChainConfig, Committee, EpochContext,
-    Header, Height, PraosState, ValidatedEb,
+    Header, Height, MountainRange, PraosState, ValidatedEb,
 };
 
 /// The newest endorser block in the ledger. The next commit must be its child.
@@ -120,6 +120,8 @@ pub struct AppliedBlock {
     anchors: Arc<[Anchor]>,
     /// Hash chain over the outcomes of the ancestors. `None` unless execution is deferred.
     history_hash: Option<Hash32>,
+    /// One leaf for each block of protocol version 5 or later, ending with this one.
+    block_tree: Option<MountainRange>,
 }
 
 impl AppliedBlock {
@@ -131,6 +133,7 @@ impl AppliedBlock {
         anchors: Arc<[Anchor]>,
         history_hash: Option<Hash32>,
         void_body: Option<VoidBody>,
+        block_tree: Option<MountainRange>,
     ) -> Self {
         let mut block = Self {
             hash: praos.hash,
@@ -147,6 +150,7 @@ impl AppliedBlock {
             anchors,
             history_hash,
             void_body,
+            block_tree,
         };
         block.state_hash = block.collect_state_fields().compute_hash();
         block
@@ -156,6 +160,11 @@ impl AppliedBlock {
     pub fn diffs(&self) -> impl Iterator<Item = &Arc<LedgerDiff>> {
         let eb_diffs = self.endorser_blocks.iter().map(|applied| &applied.eb.diff);
         eb_diffs.chain([&self.body_diff])
+    }
+
+    /// Returns the tree of the blocks up to this one, unless its protocol version has none.
+    pub fn block_tree(&self) -> Option<&MountainRange> {
+        self.block_tree.as_ref()
     }
 
     /// Returns the state on which a child at `slot` applies: the ledger after any epoch transition.

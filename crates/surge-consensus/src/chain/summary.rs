@@ -16,7 +16,7 @@ use crate::praos::Nonces;
 use crate::stake::ValidatorSet;
 use crate::{
     Anchor, AppliedBlock, BlockBody, BlockHash, ChainConfig, CommittedEb, EpochContext, Header,
-    Parameters, PraosState, StakeSnapshot, VoidBody,
+    MountainRange, Parameters, PraosState, StakeSnapshot, StateCommitments, VoidBody,
 };
 
 /// Why a summary does not yield the state that it describes.
@@ -75,6 +75,8 @@ pub struct BlockSummary {
     /// As in [`BlockOutcome`](crate::BlockOutcome).
     #[n(10)]
     applied_commit_count: Option<usize>,
+    #[n(11)]
+    block_tree: Option<MountainRange>,
 }
 
 impl BlockSummary {
@@ -138,10 +140,29 @@ pub(crate) struct StateFields {
     execution: Option<(Hash32, bool)>,
     #[n(8)]
     applied_commit_count: Option<usize>,
+    /// The tree of blocks, and the hash of the next committee.
+    #[n(9)]
+    proof_fields: Option<(MountainRange, Hash32)>,
 }
 
 impl StateFields {
     pub fn compute_hash(&self) -> Hash32 {
+        (self.get_commitments()).map_or_else(
+            || self.hash_node_fields(),
+            |commitments| commitments.compute_state_hash(),
+        )
+    }
+
+    pub fn get_commitments(&self) -> Option<StateCommitments> {
+        let (block_tree, next_committee_hash) = self.proof_fields.clone()?;
+        Some(StateCommitments {
+            node_fields_hash: self.hash_node_fields(),
+            block_tree,
+            next_committee_hash,
+        })
+    }
+
+    fn hash_node_fields(&self) -> Hash32 {
         let mut content = codec::encode(&(
             self.hash,
             self.ledger_hash,
@@ -236,6 +257,7 @@ impl AppliedBlock {
             body: self.get_signed_body().clone(),
             execution: self.get_execution_summary(),
             applied_commit_count: self.get_outcome().applied_commit_count,
+            block_tree: self.block_tree.clone(),
             ledger: self.ledger.get_summary(),
             last_committed_eb: self.last_committed_eb,
             nonces: self.praos.nonces,
@@ -291,6 +313,7 @@ impl AppliedBlock {
             anchors,
             history_hash,
             void_body,
+            summary.block_tree,
         );
         let (actual, expected) = (block.state_hash, summary.state_hash);
         ensure!(
@@ -329,7 +352,13 @@ impl AppliedBlock {
                 .collect(),
             execution: self.get_execution_summary(),
             applied_commit_count: self.get_outcome().applied_commit_count,
+            proof_fields: self.block_tree.clone().zip(self.hash_next_committee()),
         }
+    }
+
+    /// Returns [`Committee::hash`](crate::Committee::hash) of the next epoch, which every applied block knows.
+    pub fn hash_next_committee(&self) -> Option<Hash32> {
+        Some(self.praos.next_validators.as_ref()?.committee.hash())
     }
 
     fn collect_validator_sets(&self) -> BTreeMap<u64, ValidatorSet> {

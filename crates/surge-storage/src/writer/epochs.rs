@@ -20,8 +20,7 @@ impl BatchBuilder<'_> {
         if self.writer.proved_snapshot_index == Some(index) {
             return Ok(());
         }
-        let key = Prefix::Finalized.join_number(block.height);
-        let certificate = self.reader.get_value(&self.reader.tables.chain, key)?;
+        let certificate = self.find_finality_proof(block.height)?;
         if let Some(proof) = certificate.and_then(|certificate| EpochProof::new(block, certificate))
         {
             self.store_epoch_proof(index, &codec::encode(&proof));

@@ -1,7 +1,7 @@
 //! Confirms the blocks up to a snapshot, and indexes their transactions once they have arrived.
 
 use itertools::Itertools;
-use surge_consensus::BlockLink;
+use surge_consensus::{BlockLink, TransactionTree};
 use surge_crypto::codec;
 use surge_protocol::{BlockData, ConfirmedEb, SnapshotImport};
 
@@ -23,6 +23,7 @@ impl BatchBuilder<'_> {
             .stage_replacement(&import.base, target)?;
         self.skip_target = Some(target.clone());
         self.store_links(&import.links);
+        self.store_tree_peaks(target);
         // The newest record is that of the confirmed block.
         if let Some(link) = BlockLink::from_block(target) {
             store_block_record(&mut self.batch, tables, &link.into());
@@ -90,6 +91,8 @@ impl BatchBuilder<'_> {
         let failed_indexes = transactions
             .iter()
             .positions(|transaction| !transaction.is_valid());
+        let tree = TransactionTree::new(ids.iter().copied(), failed_indexes.clone());
+        self.add_skipped_leaf(height, record.block.hash, &tree)?;
         record.failed_indexes = Some(failed_indexes.map(|index| index as u32).collect());
         for (entry, eb) in record
             .block

@@ -14,6 +14,7 @@ mod schedule;
 mod setup;
 mod stake;
 mod transaction;
+mod verify;
 mod wallet;
 
 pub(super) use pool_files::create_json;
@@ -49,6 +50,8 @@ pub enum OperatorCommand {
     Pay(wallet::PayCommand),
     /// Waits until a transaction is confirmed, and prints its status.
     Wait(query::WaitCommand),
+    /// Checks offline, from a trust anchor, the proof that a transaction is confirmed.
+    Verify(verify::VerifyCommand),
 }
 
 impl OperatorCommand {
@@ -63,6 +66,7 @@ impl OperatorCommand {
             Self::Query(command) => block_on(command.run()),
             Self::Pay(command) => block_on(command.run()),
             Self::Wait(command) => block_on(command.run()),
+            Self::Verify(command) => command.run(),
         }
     }
 }

@@ -9,6 +9,7 @@ use surge_testbed::driver::{NodeApi, UnknownOutcome};
 
 use super::connection::{NodeOptions, TargetStatus, report_problems, wait_for_status};
 use super::listing::list_chain_outputs;
+use super::verify::{AnchorOptions, wait_for_proof};
 
 #[derive(clap::Args)]
 pub struct QueryCommand {
@@ -41,6 +42,16 @@ enum Subject {
         #[arg(value_parser = parse_transaction_id)]
         id: TransactionId,
     },
+    /// The proof that a transaction is confirmed, for `surge verify`.
+    Proof {
+        #[arg(value_parser = parse_transaction_id)]
+        id: TransactionId,
+        /// Omits the changes of committee up to this `snapshot_index` of the verifier's anchor.
+        #[arg(long, value_name = "N")]
+        snapshot_index: Option<u64>,
+    },
+    /// The trust anchor of the confirmed block, for `surge verify`. Ask only a node that you trust.
+    Anchor,
     /// The unspent outputs of an address, a stake address or a payment credential.
     Utxos { address: String },
     /// A registered pool.
@@ -77,6 +88,11 @@ impl Subject {
             Subject::Committee => "committee".to_owned(),
             Subject::Block { height_or_hash } => format!("blocks/{height_or_hash}"),
             Subject::Transaction { id } => format!("transactions/{id}"),
+            Subject::Proof { id, snapshot_index } => match snapshot_index {
+                Some(index) => format!("transactions/{id}/proof?snapshot_index={index}"),
+                None => format!("transactions/{id}/proof"),
+            },
+            Subject::Anchor => "anchor".to_owned(),
             Subject::Pool { id } => format!("pools/{id}"),
             Subject::Account { address } => format!("accounts/{address}"),
         };
@@ -91,12 +107,19 @@ impl Subject {
 pub struct WaitCommand {
     #[arg(value_parser = parse_transaction_id)]
     transaction_id: TransactionId,
-    /// The status to wait for.
-    #[arg(long, value_name = "STATUS", default_value = "confirmed")]
+    /// The status to wait for. With --anchor or --genesis, only a valid proof of confirmation counts.
+    #[arg(
+        long,
+        value_name = "STATUS",
+        default_value = "confirmed",
+        conflicts_with = "trust"
+    )]
     until: TargetStatus,
     /// Exits with status 3 after this many seconds. With 0, it asks the node once.
     #[arg(long, value_name = "SECONDS", default_value_t = 900)]
     timeout_s: u64,
+    #[command(flatten)]
+    trust: AnchorOptions,
     #[command(flatten)]
     node: NodeOptions,
 }
@@ -105,6 +128,10 @@ impl WaitCommand {
     pub async fn run(self) -> Result<()> {
         let timeout = Duration::from_secs(self.timeout_s);
         let api = self.node.connect()?;
+        if let Some(anchor) = self.trust.read_anchor()? {
+            let confirmation = wait_for_proof(&api, self.transaction_id, &anchor, timeout).await?;
+            return self.trust.report_confirmation(&anchor, &confirmation);
+        }
         let report = wait_for_status(&api, self.transaction_id, self.until, timeout).await?;
         // Any other error would tell the caller to send the transaction again.
         print_json(&report).context(UnknownOutcome)
@@ -112,7 +139,7 @@ impl WaitCommand {
 }
 
 /// Also accepts the reference of one of the transaction's outputs, `ID#INDEX`.
-fn parse_transaction_id(text: &str) -> Result<TransactionId> {
+pub fn parse_transaction_id(text: &str) -> Result<TransactionId> {
     Ok(text.split_once('#').map_or(text, |(id, _)| id).parse()?)
 }
 
@@ -129,7 +156,7 @@ fn parse_account(text: &str) -> Result<RewardAddress> {
     })
 }
 
-fn print_json(value: &impl Serialize) -> Result<()> {
+pub fn print_json(value: &impl Serialize) -> Result<()> {
     use std::io::Write;
     Ok(writeln!(
         std::io::stdout(),

@@ -1,0 +1,47 @@
+//! Prints the size of proofs, and the time to decode and verify them with their anchor.
+//!
+//! With a directory as its argument, it also writes each case's files, for `surge verify`.
+
+use std::{env, error::Error, fs, path::PathBuf, time::Instant};
+
+use surge_verifier::testing::{ChainShape, TestChain};
+use surge_verifier::{ProofDocument, TrustAnchor};
+
+const REPEAT_COUNT: usize = 11;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let output_directory = env::args_os().nth(1).map(PathBuf::from);
+    for (pool_count, change_count, block_count, transaction_count) in [
+        (600, 0, 1_000, 3_000),
+        (3_000, 0, 23_000_000, 100_000),
+        (600, 10, 1_000, 3_000),
+        (3_000, 10, 1_000, 3_000),
+    ] {
+        let shape = ChainShape {
+            pool_count,
+            change_count,
+            block_count,
+            transaction_count,
+        };
+        let chain = TestChain::new(shape, 0);
+        let anchor = serde_json::to_string(&chain.create_anchor(0))?;
+        let proof = serde_json::to_string(&chain.create_document(0))?;
+        let mut durations = Vec::new();
+        for _ in 0..REPEAT_COUNT {
+            let start_time = Instant::now();
+            let anchor: TrustAnchor = serde_json::from_str(&anchor)?;
+            serde_json::from_str::<ProofDocument>(&proof)?.verify(&anchor)?;
+            durations.push(start_time.elapsed());
+        }
+        durations.sort();
+        let (proof_bytes, median) = (proof.len(), durations[REPEAT_COUNT / 2]);
+        println!("{shape:?}: {proof_bytes} B, {median:.1?}");
+        if let Some(directory) = &output_directory {
+            for (name, text) in [("anchor", anchor), ("proof", proof)] {
+                let file_name = format!("{name}-{pool_count}-{change_count}.json");
+                fs::write(directory.join(file_name), text)?;
+            }
+        }
+    }
+    Ok(())
+}
