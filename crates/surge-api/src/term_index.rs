@@ -27,6 +27,10 @@ impl TermIndex {
         }
     }
 
+    pub fn contains_term(&self, term: &Hash28) -> bool {
+        self.0.contains_key(term)
+    }
+
     pub fn iter_ids(&self, term: &Hash28) -> impl Iterator<Item = u64> {
         self.0.get(term).into_iter().flatten().copied()
     }

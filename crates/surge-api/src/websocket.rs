@@ -15,10 +15,11 @@ use axum::response::Response;
 use bytes::Bytes;
 use futures_util::stream::{FuturesUnordered, SplitSink, SplitStream};
 use futures_util::{FutureExt, SinkExt, Stream, StreamExt, TryStreamExt};
-use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use parking_lot::RwLock;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -57,6 +58,8 @@ pub struct SocketProfile {
     pub read_buffer_bytes: usize,
     /// A message up to this size needs no quota.
     pub unmetered_message_bytes: usize,
+    /// Bounds what the kernel buffers for a client that does not read. 0 is the system's default.
+    pub max_unsent_bytes: u32,
 }
 
 /// Why a WebSocket ends.
@@ -137,6 +140,9 @@ pub fn accept_websocket<F: Future<Output = Closure> + Send>(
     let upgrade = hyper::upgrade::on(request);
     runtime.spawn(async move {
         if let Ok(stream) = upgrade.await {
+            let parts = (stream.downcast::<TokioIo<TcpStream>>()).expect("the server has no TLS");
+            let stream = (parts.io.into_inner(), parts.read_buf.to_vec());
+            drop(parts.read_buf);
             run_socket(stream, context, serve_socket).await;
         }
     });
@@ -144,7 +150,7 @@ pub fn accept_websocket<F: Future<Output = Closure> + Send>(
 }
 
 async fn run_socket<F: Future<Output = Closure>>(
-    stream: Upgraded,
+    (stream, received_bytes): (TcpStream, Vec<u8>),
     mut context: WebSocketContext,
     serve_socket: impl FnOnce(MessageReader, MessageWriter) -> F,
 ) {
@@ -153,9 +159,14 @@ async fn run_socket<F: Future<Output = Closure>>(
         metrics.count_connection(),
         metrics.count_stream(context.profile.route),
     ];
-    let buffered_bytes = Arc::new(AtomicUsize::new(0));
+    if let Err(error) =
+        SockRef::from(&stream).set_tcp_notsent_lowat(context.profile.max_unsent_bytes)
+    {
+        return tracing::debug!(%error, "cannot limit the unsent bytes of a WebSocket");
+    }
+    let buffered_bytes = Arc::new(AtomicUsize::new(received_bytes.len()));
     let stream = MeteredStream {
-        stream: TokioIo::new(stream),
+        stream,
         quota: context.quota,
         buffered_bytes: buffered_bytes.clone(),
         unit_bytes: context.profile.unmetered_message_bytes,
@@ -166,9 +177,10 @@ async fn run_socket<F: Future<Output = Closure>>(
         .write_buffer_size(0)
         .max_frame_size(Some(MAX_REQUEST_BYTES))
         .max_message_size(Some(MAX_REQUEST_BYTES));
-    let (sink, messages) = Socket::from_raw_socket(stream, Role::Server, Some(config))
-        .await
-        .split();
+    let (sink, messages) =
+        Socket::from_partially_read(stream, received_bytes, Role::Server, Some(config))
+            .await
+            .split();
     let writer = MessageWriter(Arc::new(Mutex::new(Sink {
         frames: sink,
         sent_at: Instant::now(),
@@ -316,7 +328,7 @@ impl MessageWriter {
 
 /// Holds quota for the largest message so far, because the socket's buffer never shrinks.
 struct MeteredStream {
-    stream: TokioIo<Upgraded>,
+    stream: TcpStream,
     quota: ClientQuota,
     /// The bytes that have been read since the last whole message.
     buffered_bytes: Arc<AtomicUsize>,

@@ -43,6 +43,7 @@ pub const SOCKET_PROFILE: SocketProfile = SocketProfile {
     read_buffer_bytes: 4 << 10,
     // One transaction in hexadecimal, and two reads.
     unmetered_message_bytes: 2 * UNMETERED_BODY_BYTES + (8 << 10),
+    max_unsent_bytes: 0,
 };
 
 /// Answers one JSON-RPC request of Ogmios 6. A WebSocket at the same path serves any number, and

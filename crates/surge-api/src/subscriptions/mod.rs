@@ -31,6 +31,7 @@ pub const SOCKET_PROFILE: SocketProfile = SocketProfile {
     route: "/v1/subscriptions",
     read_buffer_bytes: 1 << 10,
     unmetered_message_bytes: 8 << 10,
+    max_unsent_bytes: 32 << 10,
 };
 /// The router outlasts its last subscriber, because its start reads every unconfirmed transaction.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);

@@ -56,16 +56,21 @@ impl Subscribers {
         terms: impl Iterator<Item = (&'a Hash28, u32)>,
         now: Instant,
     ) {
-        let mut selections = HashMap::<u64, Vec<u32>>::default();
-        for (term, index) in terms {
-            for id in self.by_term.iter_ids(term) {
-                selections.entry(id).or_default().push(index);
-            }
+        // All subscribers may have one busy term, so each selection exists only once it gets quota.
+        let matches = terms.filter(|(term, _)| self.by_term.contains_term(term));
+        let mut matches = Vec::from_iter(matches);
+        matches.sort_unstable();
+        let mut receivers = Vec::new();
+        for matches in matches.chunk_by(|left, right| left.0 == right.0) {
+            receivers.extend(self.by_term.iter_ids(matches[0].0).map(|id| (id, matches)));
         }
-        for (id, mut indexes) in selections {
+        receivers.sort_unstable_by_key(|(id, _)| *id);
+        for parts in receivers.chunk_by(|left, right| left.0 == right.0) {
+            let matches = parts.iter().flat_map(|(_, matches)| *matches);
+            let mut indexes = Vec::from_iter(matches.map(|(_, index)| *index));
             indexes.sort_unstable();
             indexes.dedup();
-            self.send_event(id, event, indexes, now);
+            self.send_event(parts[0].0, event, indexes, now);
         }
     }
 

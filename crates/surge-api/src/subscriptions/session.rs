@@ -196,6 +196,7 @@ impl Session {
         let route = (change.as_ref()).map_or(UNKNOWN_ROUTE, |change| change.method.into());
         let result = async {
             let change = change?;
+            self.state.synchronize_with_pool().await?;
             self.reserve_terms(change.terms.len(), term_memory).await?;
             self.apply_change(change.into()).await
         };

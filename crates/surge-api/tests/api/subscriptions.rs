@@ -371,3 +371,60 @@ async fn a_socket_needs_a_token_and_has_its_rate_limit_until_its_revocation() {
         .send_replace(create_config("fedcba9876543210"));
     assert_eq!(socket.read_close_code().await, 1008);
 }
+
+#[tokio::test]
+async fn a_foreign_page_subscribes_through_a_proxy_but_does_not_create_the_history_index() {
+    let mut fixture = Fixture::start().await;
+    let position = format!("0-0-{}", fixture.view.tip().hash);
+    fixture.include_transactions(&[]);
+    fixture.confirm_blocks(1);
+    let headers = [
+        ("origin", "https://example.com"),
+        ("x-forwarded-for", "192.0.2.1"),
+    ];
+    let socket = Socket::try_connect_with_headers(&fixture, PATH, &headers).await;
+    let (mut socket, addresses) = (socket.unwrap(), [create_address(1)]);
+    let mut request = json!({"type": "subscribe", "addresses": addresses, "position": position});
+    socket.send_text(&request).await;
+    assert_eq!(socket.read_response().await["status_code"], 403);
+    request["position"].take();
+    socket.send_text(&request).await;
+    assert_eq!(socket.read_response().await["type"], "subscribed");
+    assert!(!fixture.database.get_history_path().exists());
+}
+
+#[tokio::test]
+async fn the_addresses_of_all_sockets_of_a_client_share_its_quota() {
+    let fixture = Fixture::start().await;
+    let mut subscribers = Vec::new();
+    let create_request = |method: &str| {
+        let policies = (0..10_000).map(|index| format!("{index:056}"));
+        json!({"type": method, "policies": Vec::from_iter(policies)})
+    };
+    let error = loop {
+        let mut subscriber = Subscriber::connect(&fixture).await;
+        subscriber
+            .socket
+            .send_text(create_request("subscribe"))
+            .await;
+        let reply = subscriber.read_event().await;
+        subscribers.push(subscriber);
+        if reply["type"] != "subscribed" {
+            break reply;
+        }
+    };
+    assert_eq!(
+        (subscribers.len(), &error["status_code"]),
+        (11, &json!(429))
+    );
+    for (index, method, expected) in [
+        (0, "unsubscribe", "unsubscribed"),
+        (10, "subscribe", "subscribed"),
+    ] {
+        subscribers[index]
+            .socket
+            .send_text(create_request(method))
+            .await;
+        subscribers[index].expect_event(expected, &[]).await;
+    }
+}

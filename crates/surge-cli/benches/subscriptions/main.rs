@@ -285,8 +285,8 @@ async fn main() -> Result<()> {
     println!("  queries: {}", summarize_durations(durations));
     println!(
         "{:.1} us of CPU per event, {:.1} us per query, {} MiB more memory, {} queries/s",
-        (with_sockets.0 - baseline_cpu_s) * 1e6 / with_sockets.1 as f64,
-        (with_queries.0 - with_sockets.0) * 1e6 / answers.len() as f64,
+        (with_sockets.0 - baseline_cpu_s) * 1e6 / with_sockets.1.max(1) as f64,
+        (with_queries.0 - with_sockets.0) * 1e6 / answers.len().max(1) as f64,
         third_phase.2.peak_resident_mib - first_phase.2.peak_resident_mib,
         answers.len() as u64 / arguments.phase_s
     );

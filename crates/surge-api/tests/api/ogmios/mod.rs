@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio_tungstenite::tungstenite::{self, Message};
+use tokio_tungstenite::tungstenite::{self, ClientRequestBuilder, Message};
 use tokio_tungstenite::{WebSocketStream, client_async};
 
 use super::*;
@@ -32,12 +32,24 @@ fn describe_cbor(bytes: &[u8]) -> Value {
 
 impl Socket {
     pub async fn try_connect(fixture: &Fixture, path: &str) -> Result<Self, tungstenite::Error> {
+        Self::try_connect_with_headers(fixture, path, &[]).await
+    }
+
+    pub async fn try_connect_with_headers(
+        fixture: &Fixture,
+        path: &str,
+        headers: &[(&str, &str)],
+    ) -> Result<Self, tungstenite::Error> {
         let address = fixture.url.trim_start_matches("http://");
+        let request = ClientRequestBuilder::new(format!("ws://{address}{path}").parse().unwrap());
+        let request = (headers.iter()).fold(request, |request, (name, value)| {
+            request.with_header(*name, *value)
+        });
         let socket = TcpSocket::new_v4().unwrap();
         // A fixed buffer makes the node, and not the kernel, hold what the client does not read.
         socket.set_recv_buffer_size(64 << 10).unwrap();
         let stream = socket.connect(address.parse().unwrap()).await.unwrap();
-        let (socket, _) = client_async(format!("ws://{address}{path}"), stream).await?;
+        let (socket, _) = client_async(request, stream).await?;
         Ok(Self(socket))
     }
 
