@@ -190,3 +190,8 @@ The limit without faults was 1.33 s: five crossings of 0.27 s. Milliseconds from
 
 Without faults, the last nodes of every phase were mostly in the farthest region (52-93%). **What stands in the way** is the equivocation wait, which puts votes 0.5 s after validation, and the wait for a leader.
 Under attack it is the links: honest uplinks are full, so only fewer bytes will help.
+
+## Why an outage lasts
+
+**The question.** Which rule ends the outage state too early on 600 processes, and why does little land for 25 s after the quorum returns? Every node logs its estimates and its abstentions.
+And do `sibling_blocks` and `late_release` cause refusals with 24% of the stake? The scenario is `disturbances.toml` with only those two attacks, at that stake, and the outage at 280 s: 510 s of load at `8f63afb9`.
