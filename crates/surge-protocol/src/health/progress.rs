@@ -1,5 +1,7 @@
 //! Finds out why a node that follows the chain sees nothing land or nothing confirmed.
 
+use std::time::Duration;
+
 use surge_consensus::{Round, Timestamp};
 
 use super::STALL_DURATION;
@@ -29,6 +31,11 @@ impl Progress {
         }
         let deadline = self.justified_time + effects.limits.sync.checkpoint_timeout;
         (deadline <= effects.now).then_some(Problem::NoQuorum)
+    }
+
+    /// Returns the time for which the node has been synced without a new checkpoint certificate.
+    pub fn get_checkpoint_age(&self, now: Timestamp) -> Duration {
+        now.duration_since(self.justified_time)
     }
 
     /// `tip_time` is the start of the tip's slot.

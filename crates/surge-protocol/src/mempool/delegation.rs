@@ -185,7 +185,7 @@ impl Mempool {
     /// Returns whether bundles spread and are certified without queueing.
     pub(super) fn is_network_clear(&self) -> bool {
         let lane = &self.flow.lane;
-        !lane.has_backlog() && !lane.slow_quorum.is_quorum_slow() && !self.has_download_backlog()
+        !lane.has_backlog() && !lane.is_quorum_slow() && !self.has_download_backlog()
     }
 
     /// Returns whether half a second of bundles waits for the links.

@@ -24,8 +24,8 @@ pub(super) const SPARE_DIVISOR: u32 = 8;
 /// The lowest gain that this node's own link and workers can cause. Offers are only claims, and
 /// nodes see different amounts of them.
 const MIN_HOST_GAIN: f64 = 0.7;
-/// The backlog of an outage fills the capacity only at a lag of two thirds of the certification delay.
-const BACKLOG_GAIN_MARGIN: f64 = 0.2;
+/// The backlog of an outage fills the capacity only at a lag of three eighths of the certification delay.
+const BACKLOG_GAIN_MARGIN: f64 = 0.45;
 
 /// What other components have measured of this node's load.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,6 +40,8 @@ pub struct HostLoad {
     pub is_release_throttled: bool,
     /// The wait that such peers have added to the node's queue. It is bounded, and no overload.
     pub throttle_delay: Duration,
+    /// Time for which the node has been synced without a new checkpoint certificate.
+    pub checkpoint_age: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +58,10 @@ pub(super) enum LaneState {
 pub(super) struct LaneMonitor {
     limits: MempoolLimits,
     pub slow_quorum: SlowQuorumDetector,
+    /// Whether peers report a slow quorum, and the certificates bear that out.
+    is_quorum_slow: bool,
+    /// When the quorum was last absent, which stops checkpoints too.
+    absence_time: Timestamp,
     pub drain_meter: DrainMeter,
     pub backlog: Backlog,
     pub load: HostLoad,
@@ -89,6 +95,8 @@ impl LaneMonitor {
         Self {
             limits,
             slow_quorum: SlowQuorumDetector::default(),
+            is_quorum_slow: false,
+            absence_time: Timestamp::default(),
             drain_meter: DrainMeter::default(),
             backlog: Backlog::default(),
             load: HostLoad::default(),
@@ -115,6 +123,10 @@ impl LaneMonitor {
 
     pub fn state(&self) -> LaneState {
         self.state
+    }
+
+    pub fn is_quorum_slow(&self) -> bool {
+        self.is_quorum_slow
     }
 
     pub fn leaves_backlog(&self) -> bool {
@@ -171,7 +183,7 @@ impl LaneMonitor {
             (self.drain_horizon, self.pause) = (now, Duration::ZERO);
             self.certified_age = Duration::ZERO;
         }
-        let is_quorum_slow = self.slow_quorum.is_quorum_slow();
+        let is_quorum_slow = self.update_slow_verdict();
         // An overloaded network must not admit more after each failed EB.
         let is_quorum_lost = self.pause > delay * if is_overloaded { 3 } else { 1 };
         let is_quorum_lost = is_quorum_lost && !is_quorum_slow;
@@ -217,6 +229,21 @@ impl LaneMonitor {
             is_quorum_slow: is_quorum_slow && self.count_network_bytes() > 0,
         };
         self.estimator.add_sample(&self.limits, sample);
+    }
+
+    /// Busy hosts report a shortage although they keep up, most of all while nodes restart. So the
+    /// reports count only once certificates are late while the quorum still votes for checkpoints.
+    fn update_slow_verdict(&mut self) -> bool {
+        let (now, delay) = (self.now, self.limits.certification_delay);
+        if self.load.checkpoint_age > 2 * delay {
+            self.absence_time = now;
+        }
+        let is_voting = !self.is_paused() || self.load.checkpoint_age + delay / 2 < self.pause;
+        let has_evidence = self.is_late() && is_voting && self.unsynced_time + MAX_WAIT < now;
+        self.is_quorum_slow = self.slow_quorum.is_quorum_slow()
+            && self.absence_time + MAX_WAIT < now
+            && (self.is_quorum_slow || has_evidence);
+        self.is_quorum_slow
     }
 
     /// Returns the bundle bytes that the network can certify per second.
@@ -281,21 +308,22 @@ impl LaneMonitor {
     }
 
     /// Returns the parts of the base rate that new transactions, and the backlog of an outage, may fill.
-    /// The backlog yields sooner, so that it leaves little queue on the links.
+    /// The backlog yields before a link is congested, so that new transactions still leave at once.
     pub fn compute_gains(&self) -> [f64; 2] {
         let (delay, spare) = (
             self.limits.certification_delay,
             1.0 / f64::from(SPARE_DIVISOR),
         );
-        // Without a quorum, and until the bundles that waited for it are certified, release stops.
         let lag_gain = match self.state {
             LaneState::Working => self.compute_lag_gain(),
-            _ => 2.0 - self.get_lag().div_duration_f64(delay),
+            _ if self.is_paused() => 0.0,
+            // The lag still measures the outage, so only the volume counts.
+            _ => 2.0 * (1.0 - self.get_network_wait().div_duration_f64(delay)),
         };
-        let host_gain = 1.0 + spare * (2.0 - self.get_host_wait().div_duration_f64(TARGET_WAIT));
+        let host_fraction = self.get_host_wait().div_duration_f64(TARGET_WAIT);
         let gains = [
-            lag_gain.min(host_gain.max(MIN_HOST_GAIN)),
-            (lag_gain - BACKLOG_GAIN_MARGIN).min(host_gain - spare),
+            lag_gain.min((1.0 + spare * (2.0 - host_fraction)).max(MIN_HOST_GAIN)),
+            (lag_gain - BACKLOG_GAIN_MARGIN).min(1.4 - 0.75 * host_fraction),
         ];
         // Only new bundles can show that the lag has ended.
         gains.map(|gain| gain.max(spare * f64::from(!self.is_paused())))
@@ -312,14 +340,16 @@ impl LaneMonitor {
         2.0 * self.estimator.recent_rate() >= self.get_capacity()
     }
 
-    /// Returns whether the network takes more than the nodes' shares. The links are idle in an
-    /// outage, so they then spread what the byte budget permits in one burst.
+    /// Returns whether the network takes more than the nodes' shares. The links are idle in an outage,
+    /// so they spread what the byte budget permits in one burst, unless checkpoints have stopped too:
+    /// absent voters must download all of that before any new transaction.
     pub fn has_spare_capacity(&self) -> bool {
         let (delay, wait) = (self.limits.certification_delay, self.get_network_wait());
         !self.is_host_congested()
             && match (self.is_paused(), self.state) {
                 (false, _) => wait.max(self.get_lag()) < delay,
                 (true, LaneState::Working) => wait < delay,
+                (true, _) if self.load.checkpoint_age > delay => wait < delay,
                 (true, _) => wait < delay.max(MAX_WAIT) && self.pause < delay + MAX_WAIT,
             }
     }

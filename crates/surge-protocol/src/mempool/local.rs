@@ -82,7 +82,9 @@ impl Stage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum QueueClass {
     New,
-    /// It has an ancestor in the backlog, or another node has asked for it.
+    /// Another node has refused a child of it, whose client retries for a limited time.
+    Requested,
+    /// It has an ancestor in the backlog.
     Dependent,
     /// It was queued during an outage.
     Backlog,
@@ -208,7 +210,7 @@ pub(super) struct Sizes {
     pub ranking_only_bytes: FeeHistogram,
     pub script_work: FeeHistogram,
     /// The active ones that wait for release, by [`QueueClass`].
-    queued_bytes: [u64; 4],
+    queued_bytes: [u64; 5],
     /// The other active ones.
     pub in_flight_bytes: FeeHistogram,
 }
@@ -266,7 +268,7 @@ struct StageIndex {
     expired_spenders: BTreeSet<(OutputReference, Coin, TransactionId)>,
     queue_by_fee: BTreeMap<(Reverse<FeeLevel>, u64), TransactionId>,
     /// By [`QueueClass`].
-    queues_by_age: [BTreeMap<u64, TransactionId>; 4],
+    queues_by_age: [BTreeMap<u64, TransactionId>; 5],
     backlog_by_key: BTreeMap<BacklogKey, TransactionId>,
     deadlines: BTreeMap<(Timestamp, u64), TransactionId>,
     sizes: Sizes,
@@ -286,7 +288,7 @@ impl StageIndex {
                     .insert((Reverse(rank.level), entry.sequence), id);
             }
             self.queues_by_age[entry.class as usize].insert(entry.sequence, id);
-            if entry.class >= QueueClass::Backlog {
+            if entry.class >= QueueClass::Dependent {
                 self.backlog_by_key.insert(compute_backlog_key(&id), id);
             }
         }
@@ -308,7 +310,7 @@ impl StageIndex {
         self.queue_by_fee
             .remove(&(Reverse(entry.rank.level), entry.sequence));
         self.queues_by_age[entry.class as usize].remove(&entry.sequence);
-        if entry.class >= QueueClass::Backlog {
+        if entry.class >= QueueClass::Dependent {
             (self.backlog_by_key).remove(&compute_backlog_key(&entry.transaction.id()));
         }
         if entry.stage.is_active() {
@@ -555,7 +557,7 @@ impl LocalTransactions {
     /// Moves the transaction with `key` ahead of the backlog. Returns whether the backlog had it.
     pub fn promote_parent(&mut self, key: BacklogKey) -> bool {
         let id = self.index.backlog_by_key.get(&key).copied();
-        id.map(|id| self.set_class(id, QueueClass::Dependent))
+        id.map(|id| self.set_class(id, QueueClass::Requested))
             .is_some()
     }
 

@@ -10,6 +10,7 @@ use std::{
 };
 
 use foldhash::HashSet;
+use rand::seq::IteratorRandom;
 use surge_consensus::Timestamp;
 
 use super::{BacklogKey, MempoolMessage};
@@ -18,7 +19,10 @@ use crate::{Effects, PeerId, Priority, token_bucket::TokenBucket};
 /// The most new keys per second that are taken from one source, and that are sent to each peer.
 const KEYS_PER_S: u64 = 1_000;
 /// Time for which a key is not sent again.
-const KEY_RETENTION: Duration = Duration::from_secs(10);
+const KEY_RETENTION: Duration = Duration::from_secs(6);
+/// The number of random peers that get each key. It then misses about one node in 150, and the next
+/// retry of the client takes other paths.
+const FANOUT: usize = 5;
 
 fn create_budget() -> TokenBucket {
     TokenBucket::new(KEYS_PER_S, KEYS_PER_S)
@@ -51,7 +55,7 @@ impl MissingParents {
         self.queues.remove(&Some(peer));
     }
 
-    /// Queues `key` for all peers but `source`, unless it is known or `source` exceeds its rate.
+    /// Queues `key` for other peers than `source`, unless it is known or `source` exceeds its rate.
     pub fn insert_key(&mut self, now: Timestamp, source: Option<PeerId>, key: BacklogKey) {
         if let Some((budget, queue)) = self.queues.get_mut(&source)
             && !self.known_keys.contains(&key)
@@ -82,7 +86,11 @@ impl MissingParents {
             }
             (self.send_budget).take(now, (keys.len() - previous_count) as u64);
         }
-        for peer in self.queues.keys().flatten() {
+        if keys.is_empty() {
+            return;
+        }
+        let peers = self.queues.keys().flatten();
+        for peer in peers.choose_multiple(&mut effects.rng, FANOUT) {
             let other_keys = keys.iter().filter(|(source, _)| *source != Some(*peer));
             let other_keys = Vec::from_iter(other_keys.map(|(_, key)| *key));
             if !other_keys.is_empty() {

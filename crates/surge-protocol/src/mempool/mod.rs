@@ -452,7 +452,7 @@ impl Mempool {
                 lane.is_late() || lane.state() != lane::LaneState::Working,
                 lane.get_window_bytes() as u64 / 2,
             );
-            self.flow.log_estimates(sizes);
+            self.flow.log_estimates(sizes, effects.jobs.get_slowdown());
         }
         let measurements = Measurements {
             views: &self.views,
@@ -575,7 +575,8 @@ impl Mempool {
     /// short of CPU time.
     pub fn get_validation_window(&self) -> Option<u64> {
         let lane = &self.flow.lane;
-        (lane.slow_quorum.is_quorum_slow()).then(|| lane.get_window_bytes() as u64)
+        lane.is_quorum_slow()
+            .then(|| lane.get_window_bytes() as u64)
     }
 
     /// Returns the lane's capacity relative to that of the links and the byte budget.

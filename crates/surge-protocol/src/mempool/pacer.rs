@@ -16,12 +16,16 @@ use super::{
     SERVICE_INTERVAL,
     capacity::MovingRatio,
     lane::{LaneMonitor, SPARE_DIVISOR},
-    local::Sizes,
+    local::{QueueClass, Sizes},
     overload::MAX_BURST_WAIT,
 };
 
 /// The part of the lane that the highest fees take ahead of older transactions.
 pub(super) const PRIORITY_FRACTION: f64 = 0.5;
+
+/// A node releases parents that others ask for at up to this fraction of the base rate. Any peer can ask,
+/// so a larger one would let all backlogs leave before the network shows any congestion.
+const REQUEST_DIVISOR: f64 = 40.0;
 
 /// The node's new transactions that wait for release.
 #[derive(Clone, Copy, Debug)]
@@ -79,6 +83,7 @@ pub(super) struct ReleasePacer {
     allowance: Allowance,
     backlog_allowance: Allowance,
     priority_allowance: Allowance,
+    request_allowance: Allowance,
     /// Whether admissions leave beyond `allowance`.
     pub has_spare_capacity: bool,
     /// What the node may release beyond `allowance`.
@@ -194,6 +199,9 @@ impl ReleasePacer {
                 false => lane.get_capacity() * PRIORITY_FRACTION,
             };
         (self.priority_allowance).refill_bytes(interval, priority_bytes_per_s);
+        let request_bytes_per_s = lane.get_base_rate() / REQUEST_DIVISOR
+            * f64::from(!lane.is_late() && !lane.has_long_backlog());
+        (self.request_allowance).refill_bytes(interval, request_bytes_per_s);
         self.has_spare_capacity = lane.has_spare_capacity() && median_wait_s < 1.0;
         self.spare_bytes = match self.has_spare_capacity {
             true => self.spare_bytes.min(sizes.count_queued_bytes()),
@@ -214,6 +222,10 @@ impl ReleasePacer {
         self.priority_allowance.has_bytes()
     }
 
+    pub fn has_request_allowance(&self) -> bool {
+        self.request_allowance.has_bytes()
+    }
+
     pub fn has_backlog_allowance(&self) -> bool {
         self.backlog_allowance.has_bytes()
     }
@@ -223,9 +235,15 @@ impl ReleasePacer {
         self.backlog_credit_bytes > 0
     }
 
-    pub fn record_release(&mut self, size: u64, is_backlog: bool, is_overtaking: bool) {
-        if is_overtaking {
+    /// `class` is the queue that was served, or `None` if the transaction overtakes by its fee.
+    pub fn record_release(&mut self, size: u64, class: Option<QueueClass>) {
+        let is_backlog = class.is_some_and(|class| class != QueueClass::New);
+        if class.is_none() {
             (self.priority_allowance).take_bytes(size as f64, self.bytes_per_s / 2.0);
+        }
+        if class == Some(QueueClass::Requested) && self.has_request_allowance() {
+            self.request_allowance.take_bytes(size as f64, 0.0);
+            return self.link_allowance.take_bytes(size as f64, 0.0);
         }
         if !self.allowance.has_bytes() {
             self.spare_bytes = self.spare_bytes.saturating_sub(size);

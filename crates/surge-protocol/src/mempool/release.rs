@@ -42,7 +42,7 @@ impl Mempool {
             if path_head.replace(head.sequence) != Some(head.sequence) {
                 path.clear();
             }
-            let is_backlog = !is_overtaking && head.class != QueueClass::New;
+            let class = (!is_overtaking).then_some(head.class);
             let entry = self.local.find_first_ancestor(head, &mut path);
             let transaction = entry.transaction.clone();
             let (id, size) = (transaction.id(), transaction.size() as u64);
@@ -62,7 +62,7 @@ impl Mempool {
                 break;
             }
             let may_be_overtaken = self.may_be_overtaken(entry);
-            (self.flow.pacer).record_release(size, is_backlog, is_overtaking);
+            (self.flow.pacer).record_release(size, class);
             if may_be_overtaken {
                 self.local.mark_overtakable(&id);
             }
@@ -130,16 +130,20 @@ impl Mempool {
                 // All nodes would release their queues together.
                 || is_new && flow.is_among_highest(head.rank, own_bytes)
         });
-        if highest.is_some() || !pacer.has_allowance() {
-            return highest;
-        }
-        let [new, dependent, backlog, copy] = [
+        let [new, requested, dependent, backlog, copy] = [
             QueueClass::New,
+            QueueClass::Requested,
             QueueClass::Dependent,
             QueueClass::Backlog,
             QueueClass::Copy,
         ]
         .map(|class| get_head(QueueOrder::Age(class)));
+        // A node that stood in for a heavy client has its backlog, but not its share.
+        let first = highest.or(requested.filter(|_| pacer.has_request_allowance()));
+        if first.is_some() || !pacer.has_allowance() {
+            return first;
+        }
+        let dependent = requested.or(dependent);
         // After a short outage, the backlog can still land within the minute, so the oldest go first.
         if backlog.is_some_and(|(_, head)| self.get_age(now, head) < MAX_BURST_WAIT) {
             return dependent.or(backlog);
@@ -165,7 +169,10 @@ impl Mempool {
     pub(super) fn get_seal_interval(&self, effects: &Effects) -> Duration {
         let limits = &effects.limits.mempool;
         let pool_count = self.views.get_context().committee.seats().len();
-        (self.traffic).get_seal_interval(limits, pool_count, self.has_download_backlog())
+        let sizes = self.local.sizes();
+        let has_backlog = self.has_download_backlog()
+            || sizes.count_queued_bytes() > sizes.get_queued_bytes(QueueClass::New);
+        (self.traffic).get_seal_interval(limits, pool_count, has_backlog)
             * self.traffic.is_link_busy(limits).into()
     }
 
@@ -195,7 +202,7 @@ impl Mempool {
             seal_interval = self.get_seal_interval(effects);
         }
         // A bundle costs every node as much CPU time as several transactions.
-        if self.flow.lane.slow_quorum.is_quorum_slow() && !is_urgent {
+        if self.flow.lane.is_quorum_slow() && !is_urgent {
             seal_interval = seal_interval.max(limits.certification_delay / 4);
         }
         let class = if is_urgent {

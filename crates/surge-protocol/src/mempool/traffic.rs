@@ -79,7 +79,7 @@ impl TrafficMeter {
     /// use half of the capacity that the load leaves, or 3% of the whole. A period above
     /// [`RATE_PERIOD`] would hide the load that it depends on.
     ///
-    /// If the node `has_backlog` of downloads, the links are full whatever the arrivals indicate.
+    /// If the node `has_backlog` of downloads or of an outage, the links are full whatever the arrivals indicate.
     pub fn get_seal_interval(
         &self,
         limits: &MempoolLimits,

@@ -172,6 +172,22 @@ fn a_child_at_another_node_moves_its_parent_ahead_of_the_backlog() {
 }
 
 #[test]
+fn a_requested_parent_overtakes_the_local_children_of_the_backlog() {
+    let network = create_slow_network();
+    let mut nodes = create_nodes(&network);
+    let backlog = create_listed_backlog(&mut nodes);
+    for parent in &backlog[300..470] {
+        (nodes[0].submit_transaction(&network.create_child(parent))).unwrap();
+    }
+    let parent = network.create_child(&backlog[470]);
+    nodes[0].submit_transaction(&parent).unwrap();
+    let key = u32::from_be_bytes(*parent.id().as_ref().first_chunk().unwrap());
+    deliver_message(&mut nodes[0], 2, MempoolMessage::MissingParents(vec![key]));
+    nodes[0].advance_seconds(6);
+    assert!(nodes[0].get_sealed_ids().contains(&parent.id()));
+}
+
+#[test]
 fn one_peer_neither_floods_missing_parents_nor_displaces_those_of_another() {
     let mut node = create_nodes(&create_network()).remove(1);
     for index in 0..5 {

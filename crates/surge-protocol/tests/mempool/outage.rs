@@ -1,5 +1,7 @@
 //! A lost quorum, and the backlog that it leaves.
 
+use std::time::Duration;
+
 use itertools::Itertools;
 use surge_consensus::{ChainRule, testing::TestNetwork};
 
@@ -57,6 +59,20 @@ fn the_backlog_drains_behind_new_transactions_and_each_is_bundled_once() {
     let sealed_ids = node.get_sealed_ids();
     assert_eq!(sealed_ids.len(), backlog.len() + payments.len() + 1);
     assert!(sealed_ids.iter().all_unique());
+}
+
+#[test]
+fn an_outage_leaves_returning_voters_little_to_download() {
+    let mut node = TestNode::new(&create_slow_network());
+    node.load.checkpoint_age = Duration::from_secs(60);
+    fill_backlog(&mut node);
+    let delay = node.effects.limits.mempool.certification_delay;
+    let bundled_bytes = node.get_metric("mempool_bundled_bytes_total");
+    // The highest fees also leave, for ranking blocks.
+    assert!(
+        bundled_bytes < SLOW_BYTES_PER_S * delay.as_secs() * 3 / 2,
+        "{bundled_bytes}"
+    );
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Claims and forwarding between mempools.
 
+use std::time::Duration;
+
 use surge_consensus::testing::TestNetwork;
 use surge_protocol::{
     PeerId,
@@ -275,14 +277,10 @@ fn report_from_pools(
 
 #[test]
 fn only_most_of_the_dialed_peers_can_report_a_slow_quorum() {
-    let report = CpuReport {
-        is_slow: true,
-        has_slow_peers: true,
-    };
     for (senders, expected) in [(4..12, false), (0..3, true)] {
         let network = create_slow_network();
         let mut node = TestNode::new(&network);
-        report_from_pools(&network, &mut node, 12, senders, report);
+        report_from_pools(&network, &mut node, 12, senders, SLOW_REPORT);
         // Nothing is certified, which is an outage unless the quorum is slow.
         for second in 0..25 {
             node.receive_transactions(&create_payments(&network, 8 * second..8 * second + 8));
@@ -292,6 +290,43 @@ fn only_most_of_the_dialed_peers_can_report_a_slow_quorum() {
         assert_eq!(capacity < SLOW_BYTES_PER_S, expected, "{capacity}");
         assert_eq!(node.mempool.get_validation_window().is_some(), expected);
     }
+}
+
+const SLOW_REPORT: CpuReport = CpuReport {
+    is_slow: true,
+    has_slow_peers: true,
+};
+
+#[test]
+fn reports_of_a_slow_quorum_hide_no_outage_that_also_stops_checkpoints() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    report_from_pools(&network, &mut node, 12, 0..12, SLOW_REPORT);
+    for second in 0..40 {
+        node.load.checkpoint_age = Duration::from_secs(second as u64);
+        node.receive_transactions(&create_payments(&network, 8 * second..8 * second + 8));
+        node.advance_seconds(1);
+        assert_eq!(node.mempool.get_validation_window(), None, "{second} s");
+    }
+    assert_eq!(node.get_metric("mempool_outage"), 1);
+    // The quorum returns, and certifies checkpoints before it has the bundles.
+    node.load.checkpoint_age = Duration::ZERO;
+    node.advance_seconds(15);
+    assert_eq!(node.get_metric("mempool_capacity_bytes"), SLOW_BYTES_PER_S);
+}
+
+#[test]
+fn reports_of_a_slow_quorum_change_nothing_while_certificates_are_timely() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    report_from_pools(&network, &mut node, 12, 0..12, SLOW_REPORT);
+    for step in 0..20 {
+        node.receive_transactions(&create_payments(&network, 8 * step..8 * step + 8));
+        node.commit_pool();
+        node.advance_seconds(2);
+        assert_eq!(node.mempool.get_validation_window(), None, "step {step}");
+    }
+    assert_eq!(node.get_metric("mempool_capacity_bytes"), SLOW_BYTES_PER_S);
 }
 
 #[test]
