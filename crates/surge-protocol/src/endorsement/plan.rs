@@ -236,8 +236,11 @@ impl Endorsement {
     /// or certified EBs that an earlier block bypassed.
     pub(super) fn select_branch(&self, now: Timestamp, slot: Slot) -> Vec<&PendingEb> {
         let tip = self.view.tip();
+        let is_probing = self.is_probing(now);
         let is_usable = |entry: &&PendingEb| {
-            let may_certify = entry.validated().is_some() && self.may_reach_quorum(now, entry);
+            let may_certify = entry.validated().is_some()
+                && self.may_reach_quorum(now, entry)
+                && !(is_probing && entry.time + self.limits.probe_timeout <= now);
             entry.slot <= slot
                 && entry.is_viable(&self.config, tip, now.max(self.config.get_slot_start(slot)))
                 && (entry.certificate.is_some() || may_certify)
@@ -313,6 +316,10 @@ impl Endorsement {
             .map(|entry| u64::from(entry.announcement.proposal.eb.bundle_bytes))
             .sum();
         let max_eb_bytes = self.validation_window.unwrap_or(u64::MAX) / 2;
+        let max_probe_bytes = match self.is_probing(self.config.get_slot_start(slot)) {
+            true => self.limits.max_probe_bytes,
+            false => u64::MAX,
+        };
         // A voter that lacks the whole branch, as after an outage, must fetch it before the deadline.
         let free_bytes = match self.config.chain_rule {
             ChainRule::Pipelined if self.validation_window.is_none() => {
@@ -343,6 +350,7 @@ impl Endorsement {
                 .byte_level
                 .min(burst_bytes)
                 .min(max_eb_bytes)
+                .min(max_probe_bytes)
                 .min(free_bytes),
             is_due: is_due && uncertified_bytes <= max_eb_bytes && free_bytes > 0,
             replaces,
@@ -388,6 +396,14 @@ impl Endorsement {
             .filter(|entry| entry.certificate.is_some() || has_failed(entry))
             .max_by_key(|entry| entry.slot)
             .is_some_and(has_failed)
+    }
+
+    /// Returns whether EBs are small, and are bypassed long before their deadline. Voters that return
+    /// cannot vote for an EB that they missed, and would block its descendants until that deadline.
+    fn is_probing(&self, now: Timestamp) -> bool {
+        self.config.chain_rule == ChainRule::Pipelined
+            && self.validation_window.is_none()
+            && self.is_quorum_lost(now)
     }
 
     /// Returns the certified EB outside `branch` whose uncommitted ancestry holds the most data

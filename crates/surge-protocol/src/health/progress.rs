@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use surge_consensus::{Round, Timestamp};
+use surge_consensus::{ChainConfig, Round, Timestamp};
 
 use super::STALL_DURATION;
 use crate::{Effects, Problem, StallCause};
+
+/// The time from the start of a round after which its certificate is old, whenever it arrives.
+const MAX_CERTIFICATION_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct Progress {
@@ -33,9 +36,10 @@ impl Progress {
         (deadline <= effects.now).then_some(Problem::NoQuorum)
     }
 
-    /// Returns the time for which the node has been synced without a new checkpoint certificate.
-    pub fn get_checkpoint_age(&self, now: Timestamp) -> Duration {
-        now.duration_since(self.justified_time)
+    /// Returns the time since the newest checkpoint certificate formed, even if the node was absent then.
+    pub fn get_checkpoint_age(&self, now: Timestamp, config: &ChainConfig) -> Duration {
+        let latest_time = config.get_round_start(self.justified_round) + MAX_CERTIFICATION_TIME;
+        now.duration_since(self.justified_time.min(latest_time))
     }
 
     /// `tip_time` is the start of the tip's slot.

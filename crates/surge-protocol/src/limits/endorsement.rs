@@ -22,6 +22,9 @@ pub struct EndorsementLimits {
     pub polling_spacing: Duration,
     /// The same while EBs miss their quorum, because each then costs a whole period of vote polling.
     pub retry_spacing: Duration,
+    /// While EBs miss their quorum: the most that one pays, and the age at which it is bypassed.
+    pub max_probe_bytes: u64,
+    pub probe_timeout: Duration,
     /// Age up to which a producer waits for the data of an EB instead of bypassing it.
     pub validation_timeout: Duration,
     /// Under a minimum gap, the least time from a block's slot to the draft of its first follow-up.
@@ -73,6 +76,8 @@ impl EndorsementLimits {
             announcement_spacing,
             polling_spacing: announcement_spacing.max(header_diffusion * 3 / 5),
             retry_spacing: announcement_spacing.max(vote_deadline / 5),
+            max_probe_bytes: base.count_budget_bytes(vote_deadline / 20),
+            probe_timeout: vote_deadline * 3 / 10,
             validation_timeout: equivocation_wait + header_diffusion,
             handover_delay: base.delta * 3 / 5,
             lagging_age: vote_deadline + equivocation_wait,

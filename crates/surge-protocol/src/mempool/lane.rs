@@ -40,7 +40,7 @@ pub struct HostLoad {
     pub is_release_throttled: bool,
     /// The wait that such peers have added to the node's queue. It is bounded, and no overload.
     pub throttle_delay: Duration,
-    /// Time for which the node has been synced without a new checkpoint certificate.
+    /// Time since the quorum last certified a checkpoint.
     pub checkpoint_age: Duration,
 }
 
@@ -239,7 +239,7 @@ impl LaneMonitor {
             self.absence_time = now;
         }
         let is_voting = !self.is_paused() || self.load.checkpoint_age + delay / 2 < self.pause;
-        let has_evidence = self.is_late() && is_voting && self.unsynced_time + MAX_WAIT < now;
+        let has_evidence = is_voting && self.get_lag() > delay * 3 / 4;
         self.is_quorum_slow = self.slow_quorum.is_quorum_slow()
             && self.absence_time + MAX_WAIT < now
             && (self.is_quorum_slow || has_evidence);

@@ -259,7 +259,10 @@ impl Node {
                 .get_delay(effects.now, crate::JobPriority::Unreferenced),
             is_release_throttled: self.diffusion.is_lending_uplink(effects),
             throttle_delay: self.diffusion.get_loan_delay(effects.now),
-            checkpoint_age: self.health.progress.get_checkpoint_age(effects.now),
+            checkpoint_age: self
+                .health
+                .progress
+                .get_checkpoint_age(effects.now, &self.config),
             is_near_origin_limit: self.diffusion.is_near_origin_limit(),
         };
         (self.mempool)

@@ -218,6 +218,30 @@ fn block_bypasses_a_new_descendant_of_an_awaited_eb_until_it_has_the_manifest() 
 }
 
 #[test]
+fn without_a_quorum_an_eb_is_small_and_is_bypassed_before_its_deadline() {
+    for is_quorum_lost in [false, true] {
+        let mut fixture = Fixture::new();
+        let failed = fixture.announce_eb(None);
+        let probe = fixture.announce_eb(None);
+        let result = fixture.start_validation(probe);
+        fixture.finish_validation(result);
+        if is_quorum_lost {
+            let entry = fixture.endorsement.graph.entries.get_mut(&failed).unwrap();
+            (entry.vote, entry.time) = (VoteState::Voted, entry.time - Duration::from_secs(20));
+        }
+        assert_eq!(fixture.plan_eb_tip(Duration::from_secs(2)), Some(probe));
+        let expected = (!is_quorum_lost).then_some(probe);
+        assert_eq!(fixture.plan_eb_tip(Duration::from_secs(4)), expected);
+
+        let (config, now) = (&fixture.network.config, fixture.effects.now);
+        let parameters = &config.initial_parameters;
+        let plan =
+            (fixture.endorsement).plan_announcement(parameters, config.get_slot(now), &[], 0);
+        assert_eq!(plan.unwrap().available_bytes <= 500_000, is_quorum_lost);
+    }
+}
+
+#[test]
 fn quorum_is_lost_from_a_failed_vote_until_a_newer_certificate() {
     let mut fixture = Fixture::new();
     let [first, second] = [None, None].map(|eb_tip| fixture.announce_eb(eb_tip));
