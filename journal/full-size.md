@@ -195,3 +195,18 @@ Under attack it is the links: honest uplinks are full, so only fewer bytes will 
 
 **The question.** Which rule ends the outage state too early on 600 processes, and why does little land for 25 s after the quorum returns? Every node logs its estimates and its abstentions.
 And do `sibling_blocks` and `late_release` cause refusals with 24% of the stake? The scenario is `disturbances.toml` with only those two attacks, at that stake, and the outage at 280 s: 510 s of load at `8f63afb9`.
+
+**The run** took 186 core-hours. Other tenants took 16% of the median machine, 45% at the 90th percentile and up to 59%, five times as much as in the previous run. **Promise 4 broke at four nodes of one such machine**, which executed blocks up to 40 s late.
+
+| Period | p50 | p99 | Missed | Δ | Stake bound |
+|---|---:|---:|---:|---:|---:|
+| 95 s without faults | 3.6 s | 9.4 s | 18 of 183,703 | 0.47 s | 50.0% |
+| Siblings, 24%, at honest nodes | 3.7 s | 14.5 s | 7 | 0.52 s | 50.0% |
+| Late release, 24%, at honest nodes | 4.8 s | 17.7 s | 2 | 0.63 s | 50.0% |
+| A third of the stake down for 60 s | 122 s | Miss | 14% | 0.49 s | 50.0% |
+| The first 30 s after its return | 202 s | Miss | 40% | 0.74 s | 50.0% |
+| The next 140 s | 33 s | Miss | 34% | 0.69 s | 50.0% |
+
+Under the two attacks, one settlement was refused, as were five without any attack. The slowest 1% without faults were at the nodes of five starved machines.
+The outage failed because of a [false CPU shortage](recovery-and-price.md#an-outage-that-looked-like-a-cpu-shortage), and because **the links have no spare capacity at this size**: the best minute landed 2,051 tx/s of a load of 1,950.
+Without faults, the median node sent 873 kB/s of bundles, 33 of their inventories, 26 of announcements, 24 of manifests, 18 of headers, 26 of bodies and 12 of votes. While the backlog drained, duplicates rose from 33 to 75 kB/s.

@@ -139,6 +139,25 @@ The p99 of the highest fees, in seconds, on seeds 0 to 3, all of which were used
 About twenty other variants were switches in a working tree, and have no commit: steeper gains, a lower floor for the host's gain, a limit on weights or on one EB, and no forwarding in an overload. None was clearly better.
 A wider urgent class was much worse, probably because urgent copies skip the wait for claims. With the minimum gap, this scenario still lands only 24-46 of the required 47 tx/s.
 
+## An outage that looked like a CPU shortage
+
+Logs of [all 600 nodes](full-size.md#why-an-outage-lasts) showed five causes that small simulations lack. The last column is simulated: 24 scaled nodes, a third of the stake down for 60 s, seed 1.
+
+| Cause on 600 processes | Change | Effect |
+|---|---|---|
+| Other tenants and 200 restarts made 10-45% of the nodes take the quorum for slow, although their jobs waited 25 ms. Those saw no outage, cut their capacity to a quarter, and refused load for 150 s | Reports count only if certificates are late while checkpoints continue | Not reproduced in the simulator |
+| The survivors had spread 22 MB, which the returning voters had to download first | They stop at D of the capacity if checkpoints have stopped | With the next row: payments of the first 20 s after the return, p50 from 24.5 to 14.0 s |
+| A parent that another node asked for waited behind all local dependents, beyond its child's 45 s of retries | A class and an allowance for such parents | With the previous row: 546 refused rows fell to 39 |
+| Nothing was certified for 17 s after the return, because the live branch held EBs that the returning voters had missed | Without a quorum, EBs are small and are bypassed after 3.3 s | Alone: 188 instead of 44 scaled tx/s landed in the first 20 s, although other builds without it had 170-180 |
+| Keys of missing parents took 45 kB/s of each link, and bundles were as small as without a backlog | Five peers get each key. A node with a backlog seals every 3 s | Needs hundreds of nodes |
+
+The backlog's gain then yielded sooner: a margin of 0.45 instead of 0.3, and a steeper response to the link's queue. With the parents' allowance no longer stopped by that queue, independent payments from 30 s after the return had a p99 of 10.4 s instead of 16.7 s, at the same rate.
+
+**Wrong guess:** that dependents wait long because the spare capacity goes to the wrong nodes. An allowance in proportion to each node's dependents (LOSING, removed) left their p99 at 84-97 s in four variants, and refused 19-115 rows instead of 2.
+
+**Their limit.** A busy trader spends its change after about 65 s, so the backlog of a 60 s outage is needed at once, at the rate at which it arose. With a load L, a capacity C and a share h of such traders, they get C − (1 − h) L once independent payments go first.
+A payment that is sent t seconds after the outage began then waits 67 s + t (h L / (C − (1 − h) L) − 1). For h = 0.6 and L = 0.82 C, that is 43 s at 30 s after the return, and the target of 30 s needs L = 0.7 C. Only fewer bytes can give that.
+
 ## Results and open faults
 
 With the minimum gap, scaled, one seed. No liquidation was refused, and their p99 stayed within about 10 s.

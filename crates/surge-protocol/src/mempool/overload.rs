@@ -74,6 +74,7 @@ impl OverloadControl {
         self.time_alone = (self.time_alone + interval) * u32::from(is_alone);
         // A share follows what the node admits, so an overload of this node alone would never end.
         let is_idle = wait < delay / 2 && lane.has_spare_capacity()
+            || lane.state() == LaneState::Outage
             || self.time_alone > MAX_WAIT && wait < MAX_WAIT;
         let has_excess = total_bytes > max_bytes && !is_idle;
         self.remaining_time = match wait >= max_wait

@@ -237,7 +237,7 @@ fn without_a_quorum_an_eb_is_small_and_is_bypassed_before_its_deadline() {
         let parameters = &config.initial_parameters;
         let plan =
             (fixture.endorsement).plan_announcement(parameters, config.get_slot(now), &[], 0);
-        assert_eq!(plan.unwrap().available_bytes <= 500_000, is_quorum_lost);
+        assert_eq!(plan.unwrap().available_bytes <= 550_000, is_quorum_lost);
     }
 }
 
