@@ -19,6 +19,9 @@ pub enum VoteSubject {
     /// signs it, to show that it is not confirming blocks yet.
     #[n(2)]
     Heartbeat(#[n(0)] Checkpoint),
+    /// The signer knows no other announcement for this position. It says nothing about the endorser block.
+    #[n(3)]
+    Echo(#[n(0)] AnnouncementId),
 }
 
 impl VoteSubject {
@@ -29,6 +32,7 @@ impl VoteSubject {
             Self::EndorserBlock(_) => "surge/vote/endorser-block/v1",
             Self::Checkpoint(_) => "surge/vote/checkpoint/v1",
             Self::Heartbeat(_) => "surge/vote/heartbeat/v1",
+            Self::Echo(_) => "surge/vote/echo/v1",
         };
         Hash32::digest_parts(domain, &[era_id.as_ref(), &codec::encode(self)])
     }

@@ -6,6 +6,7 @@ use surge_consensus::{ChainRule, Timestamp};
 
 use super::{
     Endorsement, EndorsementEvent,
+    echo::EchoState,
     graph::{MissingAncestor, Validation},
     validation::update_conflict,
 };
@@ -80,7 +81,8 @@ impl Endorsement {
             self.graph.entries.entry(*id).and_modify(|entry| {
                 let voting_period =
                     entry.time + entry.wait_rule.get_min_age()..=entry.get_vote_deadline();
-                entry.was_votable |= voting_period.contains(&now);
+                entry.was_votable |= voting_period.contains(&now)
+                    || entry.echo == EchoState::Certified && now <= *voting_period.end();
             });
         }
 

@@ -10,6 +10,7 @@ use surge_consensus::{
 use surge_ledger::{Coin, Slot};
 
 use super::{
+    echo::EchoState,
     traffic::LinkQueue,
     voting::VoteState,
     wait::{EquivocationWait, WaitRule},
@@ -66,6 +67,7 @@ pub(super) struct PendingEb {
     pub is_equivocated: bool,
     pub wait_rule: WaitRule,
     pub wait: EquivocationWait,
+    pub echo: EchoState,
     /// The data of the branch up to this EB. Empty until the EB is validated.
     pub link_queue: LinkQueue,
     /// Whether the EB exceeds a budget, even if the node had already abstained.
@@ -114,6 +116,7 @@ impl PendingEb {
             is_equivocated: false,
             wait_rule,
             wait: EquivocationWait::new(wait_rule, time, receipt_time),
+            echo: EchoState::Disabled,
             link_queue: LinkQueue::default(),
             exceeds_budget: false,
             was_votable: false,

@@ -17,6 +17,8 @@ impl Endorsement {
                 .sum::<u64>() + self.certified_off_branch_count,
             /// EB certificates received
             ebs_certified_total: self.certified_count,
+            /// Announcements whose echo certificate ended the equivocation wait
+            echo_certificates_total: self.echo_certificate_count,
             /// Sum of the ages at which EBs were certified
             eb_certification_ms_total: self.certification_time.as_millis() as u64,
             /// EBs that failed validation

@@ -5,6 +5,7 @@
 
 mod branch;
 mod budget;
+mod echo;
 mod equivocation;
 mod gossip;
 mod graph;
@@ -22,6 +23,7 @@ mod wait;
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -66,6 +68,15 @@ pub(crate) enum EndorsementEvent {
         flood: Flood,
         voting_starts: Timestamp,
     },
+    /// Echoes of an announcement count during `period`.
+    EchoOpened {
+        id: AnnouncementId,
+        committee: Arc<Committee>,
+        flood: Flood,
+        period: RangeInclusive<Timestamp>,
+    },
+    /// The node knows no other announcement for the position of this one.
+    Echo(AnnouncementId),
     /// The node has begun to fetch an EB whose announcement this peer sent first.
     ManifestNeeded(PeerId, EbReference),
     /// A validation has finished, whatever its verdict, or was cancelled.
@@ -109,6 +120,7 @@ pub(crate) struct Endorsement {
     announced_count: u64,
     approved_count: u64,
     certified_count: u64,
+    echo_certificate_count: u64,
     /// EBs that a quorum certified although they were not on this node's live branch.
     certified_off_branch_count: u64,
     turnout: turnout::Turnout,
@@ -149,6 +161,7 @@ impl Endorsement {
             announced_count: 0,
             approved_count: 0,
             certified_count: 0,
+            echo_certificate_count: 0,
             certified_off_branch_count: 0,
             turnout: Default::default(),
             certification_time: Duration::ZERO,
@@ -292,6 +305,10 @@ impl Endorsement {
             return None;
         }
         self.update_branches(effects.now);
+        // Without echoes, the wait ends last, and only a tick notices that.
+        if effects.limits.base.timing.has_gap() {
+            self.decide_votes(effects);
+        }
         Some(self.start_validations(effects, diffusion, is_tip_executed))
     }
 
@@ -332,6 +349,7 @@ impl Endorsement {
             source,
             parent_hash: entry.anchor.header.parent_hash,
         };
+        self.open_echo(&mut entry, flood);
         self.events.push_back(EndorsementEvent::Announced {
             flood,
             voting_starts: entry.time + entry.wait_rule.get_max_age(),

@@ -10,6 +10,7 @@ use surge_ledger::{Coin, LedgerState};
 
 use super::{
     Endorsement, EndorsementEvent,
+    echo::EchoState,
     graph::{PendingEb, Validation},
     voting::{Abstention, VoteState, check_content},
 };
@@ -120,6 +121,14 @@ impl Endorsement {
             if let Some(entry) = self.graph.entries.get_mut(&id) {
                 (entry.validation, entry.data_ticket) = (validation, ticket);
                 entry.validation_job = job_id;
+                // The vote would otherwise wait for the next periodic commit.
+                if entry.echo != EchoState::Disabled
+                    && entry.vote == VoteState::Undecided
+                    && ticket.is_some_and(|ticket| ticket > effects.written_ticket)
+                    && !effects.jobs.is_cpu_scarce()
+                {
+                    effects.write_urgently(Vec::new());
+                }
             }
         }
         for entry in self.graph.entries.values_mut() {
@@ -231,7 +240,8 @@ impl Endorsement {
         // Its producer may withhold the certificate until a block commits it.
         let may_be_certified = entry.was_votable && entry.validated().is_none();
         let may_earn_votes = (may_be_certified || self.live_branch.contains(&entry.id))
-            && detection_time.is_none_or(|time| time > header_deadline);
+            && (entry.echo == EchoState::Certified
+                || detection_time.is_none_or(|time| time > header_deadline));
         if entry.certificate.is_none() && !may_earn_votes {
             return None;
         }

@@ -199,6 +199,7 @@ impl Endorsement {
                     .push_back(EndorsementEvent::Equivocated(entry.id));
             }
         }
+        self.send_echoes(effects);
         let decisions: Vec<_> = (self.graph.entries.values())
             .filter(|entry| entry.vote == VoteState::Undecided)
             .map(|entry| {

@@ -14,6 +14,9 @@ pub(super) enum WaitRule {
     /// `min_age` from the receipt of the announcement. Two probes must also show that `delta`
     /// passed between its relay and the arrival of the last message that the node has processed.
     FromReceipt { delta: Duration, min_age: Duration },
+    /// Until an [echo certificate](super::echo) arrives, or else as `FromReceipt` with twice `delta`. The
+    /// second `delta` brings the version that a quorum echoed before this node's relay could reach it.
+    UntilEcho { delta: Duration },
 }
 
 impl WaitRule {
@@ -22,19 +25,26 @@ impl WaitRule {
     pub fn new(config: &ChainConfig, context: &EpochContext) -> Self {
         let parameters = &context.parameters;
         let wait = Duration::from_millis(config.get_min_vote_age_ms(parameters));
+        let delta = Duration::from_millis(config.get_delta_ms(parameters));
         match config.is_wait_from_receipt(parameters) && context.committee.seats().len() > 1 {
+            true if config.get_timing(parameters).has_gap() => Self::UntilEcho { delta },
             true => Self::FromReceipt {
-                delta: Duration::from_millis(config.get_delta_ms(parameters)),
+                delta,
                 min_age: wait,
             },
             false => Self::FromSlot(wait),
         }
     }
 
-    /// Returns the age of an announcement before which no honest pool votes.
+    pub fn has_echo(self) -> bool {
+        matches!(self, Self::UntilEcho { .. })
+    }
+
+    /// Returns the age of an announcement before which no honest pool votes without an echo certificate.
     pub fn get_min_age(self) -> Duration {
         match self {
             Self::FromSlot(min_age) | Self::FromReceipt { min_age, .. } => min_age,
+            Self::UntilEcho { delta } => 2 * delta,
         }
     }
 
@@ -43,7 +53,7 @@ impl WaitRule {
         match self {
             Self::FromSlot(wait) => wait,
             // The flood, the wait, and the two probes.
-            Self::FromReceipt { delta, .. } => 3 * delta,
+            Self::FromReceipt { delta, .. } | Self::UntilEcho { delta } => 3 * delta,
         }
     }
 }
@@ -85,6 +95,11 @@ impl EquivocationWait {
                 receipt_time,
                 delta,
                 end_time: receipt_time.max(slot_start) + min_age,
+            },
+            WaitRule::UntilEcho { .. } => Self::Relaying {
+                receipt_time,
+                delta: rule.get_min_age(),
+                end_time: receipt_time.max(slot_start) + rule.get_min_age(),
             },
         }
     }

@@ -237,7 +237,24 @@ impl Node {
                     .open_subject(effects, subject, committee, voting_ends, expires);
                 self.votes.set_route(&subject, flood, voting_starts);
             }
+            EndorsementEvent::EchoOpened {
+                id,
+                committee,
+                flood,
+                period,
+            } => {
+                let (subject, (start, end)) = (VoteSubject::Echo(id), period.into_inner());
+                self.votes
+                    .open_subject(effects, subject, committee, end, end);
+                self.votes.set_route(&subject, flood, start);
+            }
+            EndorsementEvent::Echo(id) => {
+                if let Some(keys) = &self.pool_keys {
+                    self.votes.cast_vote(effects, VoteSubject::Echo(id), keys);
+                }
+            }
             EndorsementEvent::Equivocated(id) => {
+                (self.votes).end_voting(effects.now, &VoteSubject::Echo(id));
                 (self.votes).end_voting(effects.now, &VoteSubject::EndorserBlock(id))
             }
             EndorsementEvent::ManifestNeeded(peer, eb) => {
@@ -277,6 +294,7 @@ impl Node {
                     .handle_certificate(effects, id, certificate, signer_stake);
                 self.health.progress.record_certificate();
             }
+            VoteSubject::Echo(id) => self.endorsement.handle_echo_certificate(id),
             VoteSubject::Heartbeat(_) => {}
             VoteSubject::Checkpoint(link) => {
                 self.finality.handle_flooded_certificate(

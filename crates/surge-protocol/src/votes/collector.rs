@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use surge_consensus::{Bitmap, Certificate, CertificateError, PoolKeys, Timestamp, Vote};
+use surge_consensus::{
+    Bitmap, Certificate, CertificateError, PoolKeys, Timestamp, Vote, VoteSubject,
+};
 
 use super::VoteMessage;
 use super::jobs::SubjectContext;
@@ -117,7 +119,11 @@ impl Collector {
     pub fn set_upstreams(&mut self, upstreams: Upstreams, voting_starts: Option<Timestamp>) {
         self.relay.upstreams = upstreams;
         if let Some(time) = voting_starts {
-            self.timeouts = Timeouts::new(self.voting_ends.duration_since(time));
+            self.timeouts = Timeouts::new(match self.context.subject {
+                // The equivocation wait ends sooner than polling could.
+                VoteSubject::Echo(_) => Duration::from_secs(60),
+                _ => self.voting_ends.duration_since(time),
+            });
             self.polling_starts = time + self.timeouts.polling;
         }
     }

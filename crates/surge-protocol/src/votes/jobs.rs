@@ -104,7 +104,7 @@ impl SubjectContext {
     ) -> Job {
         let priority = match self.subject {
             VoteSubject::Checkpoint(_) | VoteSubject::Heartbeat(_) => JobPriority::Checkpoint,
-            VoteSubject::EndorserBlock(_) => JobPriority::Vote,
+            VoteSubject::EndorserBlock(_) | VoteSubject::Echo(_) => JobPriority::Vote,
         };
         Job::new(name, priority, cost, move |context| VoteJobResult {
             subject: self.subject,

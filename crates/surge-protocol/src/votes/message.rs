@@ -88,6 +88,7 @@ impl VersionedMessage for VoteMessage {
     fn get_min_version(&self) -> WireVersion {
         match self {
             Self::RoutedVotes { .. } => WireVersion::V6,
+            _ if matches!(self.get_subject(), VoteSubject::Echo(_)) => WireVersion::V6,
             _ => WireVersion::OLDEST,
         }
     }

@@ -228,7 +228,7 @@ impl VotePool {
             VoteSubject::Checkpoint(_) | VoteSubject::Heartbeat(_) => {
                 effects.write_urgently(records)
             }
-            VoteSubject::EndorserBlock(_) => effects.write(records),
+            VoteSubject::EndorserBlock(_) | VoteSubject::Echo(_) => effects.write(records),
         };
         self.unwritten_votes.push((ticket, subject, vote));
         self.counters.cast_votes += 1;
@@ -286,7 +286,9 @@ impl VotePool {
                     VoteSubject::Checkpoint(_) | VoteSubject::Heartbeat(_) => {
                         *ticket <= effects.written_ticket
                     }
-                    VoteSubject::EndorserBlock(_) => effects.is_signature_durable(*ticket),
+                    VoteSubject::EndorserBlock(_) | VoteSubject::Echo(_) => {
+                        effects.is_signature_durable(*ticket)
+                    }
                 });
         for (_, subject, vote) in Vec::from_iter(durable_votes) {
             if let Some(collector) = self.collectors.get_mut(&subject) {
@@ -442,7 +444,8 @@ impl VotePool {
             return;
         };
         collector.cancel_vote_job(effects);
-        if collector.is_vote_timely() {
+        // Faulty nodes may relay echoes and drop only votes.
+        if collector.is_vote_timely() && !matches!(subject, VoteSubject::Echo(_)) {
             self.spread_policy.record_timely_certificate();
         }
         if matches!(subject, VoteSubject::Checkpoint(_)) {
@@ -468,7 +471,10 @@ impl VotePool {
     fn evict_subject(&mut self) {
         let ranks = self.expiry_times.iter().map(|(subject, expires)| {
             (
-                !matches!(subject, VoteSubject::EndorserBlock(_)),
+                !matches!(
+                    subject,
+                    VoteSubject::EndorserBlock(_) | VoteSubject::Echo(_)
+                ),
                 *expires,
                 *subject,
             )

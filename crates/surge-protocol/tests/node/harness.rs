@@ -27,6 +27,7 @@ pub struct Harness {
     /// The number of uncommitted EBs on which the node would build.
     pub branch_length: usize,
     pub votes: Vec<(AnnouncementId, Timestamp)>,
+    pub echoes: Vec<(AnnouncementId, Timestamp)>,
     /// The chain messages that the node sent and the scripted peer did not answer.
     pub chain_messages: Vec<(PeerId, ChainMessage)>,
     /// The clock messages that the node sent. The scripted peer answers none.
@@ -160,6 +161,7 @@ impl Harness {
             peer: PeerId(0),
             branch_length: 0,
             votes: Vec::new(),
+            echoes: Vec::new(),
             chain_messages: Vec::new(),
             clock_messages: Vec::new(),
             job_names: Vec::new(),
@@ -497,13 +499,19 @@ impl Harness {
             } => {
                 for record in &records {
                     if let Record::Signed { slot, bytes, .. } = record {
-                        if let Ok(votes::VoteMessage::OwnVote {
-                            subject: VoteSubject::Checkpoint(link),
-                            vote,
-                        }) = surge_crypto::codec::decode(bytes)
-                        {
-                            self.voted_links.push(link);
-                            self.last_vote = Some(vote);
+                        match surge_crypto::codec::decode(bytes) {
+                            Ok(votes::VoteMessage::OwnVote {
+                                subject: VoteSubject::Checkpoint(link),
+                                vote,
+                            }) => {
+                                self.voted_links.push(link);
+                                self.last_vote = Some(vote);
+                            }
+                            Ok(votes::VoteMessage::OwnVote {
+                                subject: VoteSubject::Echo(id),
+                                ..
+                            }) => self.echoes.push((id, self.now)),
+                            _ => {}
                         }
                         self.last_signed_slot = self.last_signed_slot.max(Some(*slot));
                     }

@@ -7,6 +7,7 @@ mod checkpoint_sync;
 mod clock_steps;
 mod committee_change;
 mod confirmation;
+mod echo;
 mod equivocation;
 mod equivocation_wait;
 mod handover;

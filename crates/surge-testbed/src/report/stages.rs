@@ -60,6 +60,11 @@ pub(super) fn compute_stages(
         ChainRule::Pipelined => timing.follow_up_interval_ms as f64 / 2.0,
         ChainRule::Cip164 => block_wait_ms,
     };
+    // Under a gap, the echoes end the equivocation wait.
+    let vote_age_ms = match timing.has_gap() {
+        true => crossing_ms,
+        false => plan.min_vote_age_ms as f64,
+    };
     let stages = [
         ("admission", admitted, MIN_SYNC_MS),
         ("sealing", sealed - admitted, 0.0),
@@ -68,7 +73,7 @@ pub(super) fn compute_stages(
         (
             "certificate",
             certified - announced,
-            plan.min_vote_age_ms as f64 + crossing_ms,
+            vote_age_ms + crossing_ms,
         ),
         ("commit", committed - certified, block_wait_ms),
         ("execution", executed - committed, crossing_ms),

@@ -4,7 +4,7 @@
 //! either EB, to either honest pool at any time, also before the slot. A pool may restart with an
 //! empty disk at any time, and loses the messages in transit to it. The second pool's clock may be
 //! behind. Every property concerns at most two honest votes, so two pools suffice. Time advances in
-//! steps of the network's delay bound.
+//! steps of the network's delay bound. The other pools may certify the echo of one announcement.
 
 use std::time::Duration;
 
@@ -35,6 +35,8 @@ enum Rule {
     Probes,
     /// A node that holds both announcements answers either with the other.
     ReturnedEvidence,
+    /// A pool without an echo certificate listens for 2Δ instead of Δ.
+    DoubledWait,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,6 +53,8 @@ enum Network {
 enum Transit {
     #[default]
     NotSent,
+    /// It may have left at the very end of a step.
+    ArrivesInTwoSteps,
     ArrivesNextStep,
     Arrived,
 }
@@ -75,6 +79,10 @@ struct State {
     pools: [Pool; 2],
     /// Whether the other nodes have each announcement. They flood it only once.
     is_flooded: [bool; 2],
+    /// Whether an announcement has reached all the other pools, which then echo no rival of it.
+    has_spread: [bool; 2],
+    /// The announcement that has an echo certificate.
+    echoed_eb: Option<usize>,
     /// Indexed by pool, then by announcement.
     has_voted: [[bool; 2]; 2],
     has_vote_without_data: bool,
@@ -104,6 +112,14 @@ enum Action {
     },
     Restart {
         pool: usize,
+    },
+    CertifyEcho {
+        eb: usize,
+    },
+    /// The pool first processes what has arrived before that certificate.
+    ReceiveEchoCertificate {
+        pool: usize,
+        eb: usize,
     },
     AdvanceTime,
 }
@@ -141,6 +157,11 @@ impl VotingModel {
         Self::new(WaitRule::FromReceipt { delta, min_age }, delta, network)
     }
 
+    fn until_echo(network: Network) -> Self {
+        let delta = HEADER_DIFFUSION;
+        Self::new(WaitRule::UntilEcho { delta }, delta, network)
+    }
+
     fn from_slot(network: Network) -> Self {
         Self::new(
             WaitRule::FromSlot(3 * HEADER_DIFFUSION),
@@ -165,7 +186,11 @@ impl VotingModel {
         let result = check_arrival(&self.timing, SLOT_START, pool.signing_floor, arrival_time);
         pool.decisions[eb] =
             Some(result.map_or_else(VoteState::Abstained, |()| VoteState::Undecided));
-        pool.waits[eb] = Some(EquivocationWait::new(self.wait_rule, SLOT_START, now));
+        let wait_rule = match self.is_removed(Rule::DoubledWait) {
+            true => Self::from_receipt(self.time_step, self.network).wait_rule,
+            false => self.wait_rule,
+        };
+        pool.waits[eb] = Some(EquivocationWait::new(wait_rule, SLOT_START, now));
         pool.is_relay_queued[eb] = true;
         // Missing data only prevents votes, so the largest model leaves it to the others.
         pool.is_stored[eb] = self.network == Network::Queued;
@@ -278,6 +303,13 @@ impl Model for VotingModel {
                 ]),
                 Some(_) => {}
             }
+            if state.echoed_eb == Some(eb) {
+                actions.push(Action::ReceiveEchoCertificate { pool, eb });
+            }
+        }
+        if self.wait_rule.has_echo() && state.echoed_eb.is_none() {
+            let ebs = (0..2).filter(|eb| !state.has_spread[1 - eb]);
+            actions.extend(ebs.map(|eb| Action::CertifyEcho { eb }));
         }
         for pool in 0..2 {
             actions.extend([
@@ -308,13 +340,28 @@ impl Model for VotingModel {
                     state.pools[pool].signing_floor = SLOT_START;
                 }
             }
+            Action::CertifyEcho { eb } => {
+                (state.echoed_eb, state.is_flooded[eb]) = (Some(eb), true);
+                for pool in &mut state.pools {
+                    pool.transits[eb] = Transit::ArrivesInTwoSteps.max(pool.transits[eb]);
+                }
+            }
+            Action::ReceiveEchoCertificate { pool, eb } => {
+                self.drain_queues(&mut state, pool);
+                *state.pools[pool].waits[eb].as_mut()? = EquivocationWait::Until(SLOT_START);
+            }
             Action::AdvanceTime => {
+                state.has_spread = state
+                    .is_flooded
+                    .map(|is_flooded| is_flooded && self.wait_rule.has_echo());
                 state.clocks = state.clocks.map(|time| time + self.time_step);
                 for (pool, eb) in INDEX_PAIRS {
                     let transit = &mut state.pools[pool].transits[eb];
-                    if *transit == Transit::ArrivesNextStep {
-                        *transit = Transit::Arrived;
-                    }
+                    *transit = match *transit {
+                        Transit::NotSent => Transit::NotSent,
+                        Transit::ArrivesInTwoSteps => Transit::ArrivesNextStep,
+                        Transit::ArrivesNextStep | Transit::Arrived => Transit::Arrived,
+                    };
                 }
             }
         }
@@ -364,6 +411,13 @@ fn wait_from_the_receipt_keeps_every_property_however_long_a_voter_queues_messag
 }
 
 #[test]
+fn echo_certificate_ends_the_wait_and_keeps_every_property() {
+    for network in [Network::Connected, Network::Queued, Network::Partitioned] {
+        assert_properties(VotingModel::until_echo(network));
+    }
+}
+
+#[test]
 fn flat_wait_of_one_second_splits_the_vote() {
     let rule = WaitRule::FromSlot(Duration::from_secs(1));
     assert!(VotingModel::new(rule, SHORT_DELTA, Network::Connected).finds_violation(NO_SPLIT));
@@ -382,6 +436,11 @@ fn removing_any_rule_violates_a_property() {
     for (model, rule, property) in [
         (&from_slot, Rule::TimelyAnnouncement, NO_SPLIT),
         (&queued, Rule::Probes, NO_SPLIT),
+        (
+            &VotingModel::until_echo(Network::Connected),
+            Rule::DoubledWait,
+            NO_SPLIT,
+        ),
         (&connected, Rule::ReturnedEvidence, NO_SPLIT),
         (&connected, Rule::NoEquivocation, SINGLE_VOTE),
         (

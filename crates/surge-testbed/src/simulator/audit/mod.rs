@@ -26,6 +26,7 @@ enum Duty {
     Header(Slot),
     FollowUp { anchor: BlockHash, index: u16 },
     EbVote { issuer: PoolId, slot: Slot },
+    Echo { issuer: PoolId, slot: Slot },
     CheckpointVote(VotePosition),
     Heartbeat(Checkpoint),
 }
@@ -183,6 +184,13 @@ impl SigningAudit {
                     subject: VoteSubject::EndorserBlock(id),
                     ..
                 } => self.vote_duties.get(&id).copied(),
+                VoteMessage::OwnVote {
+                    subject: VoteSubject::Echo(id),
+                    ..
+                } => match *self.vote_duties.get(&id)? {
+                    Duty::EbVote { issuer, slot } => Some(Duty::Echo { issuer, slot }),
+                    _ => None,
+                },
                 VoteMessage::OwnVote {
                     subject: VoteSubject::Checkpoint(link),
                     ..
