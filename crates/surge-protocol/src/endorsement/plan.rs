@@ -42,8 +42,10 @@ pub(crate) struct AnnouncementPlan {
 #[derive(Clone, Debug)]
 pub(crate) struct BlockPlan {
     pub commits: Vec<(EbCommit, Arc<ValidatedEb>)>,
+    /// The commits that follow `commits`, although the node has not validated their EBs. Empty if there is a `body`.
+    pub unvalidated_commits: Vec<EbCommit>,
     pub eb_tip: Option<AnnouncementId>,
-    /// `None` if a certified EB is not validated yet. The block then carries no transaction,
+    /// `None` if a certified EB is overdue for its validation. The block then carries no transaction,
     /// because a conflict would void that EB.
     pub body: Option<BodyPlan>,
     /// `None` if an EB up to `eb_tip` is not validated yet.
@@ -62,6 +64,7 @@ impl BlockPlan {
     /// Creates the body that has the commits and no transaction.
     pub fn create_body(&self) -> BlockBody {
         let commits = self.commits.iter().map(|(commit, _)| commit.clone());
+        let commits = commits.chain(self.unvalidated_commits.iter().cloned());
         BlockBody::new(commits.collect(), Vec::new())
     }
 }
@@ -77,11 +80,16 @@ impl Endorsement {
     /// Plans a child of the tip at `slot`.
     pub fn plan_block(&self, now: Timestamp, parameters: &Parameters, slot: Slot) -> BlockPlan {
         let mut branch = self.select_branch(now, slot);
-        let commits = self.select_commits(parameters, slot, &branch);
+        let mut awaited = split_off_early_certified(now, &mut branch);
+        let mut certified = self.select_commits(parameters, slot, &branch).into_iter();
+        let validated = branch.iter().map_while(|entry| entry.validated());
+        let commits = Vec::from_iter(
+            (validated.zip(certified.by_ref())).map(|(eb, commit)| (commit, eb.clone())),
+        );
         if self.config.chain_rule == ChainRule::Cip164 {
             branch.truncate(commits.len());
         }
-        let awaited = self.select_awaited(now, parameters, slot);
+        awaited.extend(self.select_awaited(now, parameters, slot));
         let announcement = self.plan_announcement(parameters, slot, &branch, commits.len());
         let body = announcement.as_ref().map(|plan| BodyPlan {
             pending: plan.pending.clone(),
@@ -100,30 +108,40 @@ impl Endorsement {
             announcement: announcement
                 .filter(|_| awaited.is_empty() && !self.is_tip_announcing(now, slot)),
             commits,
+            unvalidated_commits: certified.collect(),
         }
     }
 
     /// Returns how many EBs a child of the tip at `slot` would commit.
     pub fn count_commits(&self, now: Timestamp, slot: Slot) -> usize {
         let parameters = self.view.tip().praos.get_parameters(&self.config, slot);
-        let branch = self.select_branch(now, slot);
+        let mut branch = self.select_branch(now, slot);
+        split_off_early_certified(now, &mut branch);
         self.select_commits(parameters, slot, &branch).len()
     }
 
+    /// Returns the commits of the certified EBs that are known to apply on the tip: because this node
+    /// has validated them, or, under a gap, because a quorum has voted for one that is anchored in the
+    /// tip. It does so only if no block has conflicted with that EB or an ancestor.
     fn select_commits(
         &self,
         parameters: &Parameters,
         slot: Slot,
         branch: &[&PendingEb],
-    ) -> Vec<(EbCommit, Arc<ValidatedEb>)> {
-        let ready = branch.iter().map_while(|entry| {
-            let commit = EbCommit {
+    ) -> Vec<EbCommit> {
+        let certified = branch.iter().map_while(|entry| {
+            Some(EbCommit {
                 announcement: entry.announcement.clone(),
                 certificate: entry.certificate.clone()?,
-            };
-            Some((commit, entry.validated()?.clone()))
+            })
         });
-        let (mut commits, validated): (Vec<_>, Vec<_>) = ready.unzip();
+        let mut commits = Vec::from_iter(certified);
+        let is_vouched_for = self.config.get_timing(parameters).has_gap()
+            && (commits.last())
+                .is_some_and(|last| last.announcement.anchor == self.view.tip().hash);
+        if !is_vouched_for {
+            commits.truncate(count_validated(branch));
+        }
         let announcements = commits.iter().map(|commit| &commit.announcement);
         commits.truncate(count_committable(
             &self.config,
@@ -135,7 +153,7 @@ impl Endorsement {
             &commits,
             parameters.max_body_bytes,
         ));
-        commits.into_iter().zip(validated).collect()
+        commits
     }
 
     /// Plans a follow-up of the tip at `slot`. Returns `None` if none is due, or if its parent is
@@ -444,5 +462,29 @@ impl Endorsement {
             id,
             certificate: certificate.clone(),
         })
+    }
+}
+
+fn count_validated(branch: &[&PendingEb]) -> usize {
+    (branch
+        .iter()
+        .take_while(|entry| entry.validated().is_some()))
+    .count()
+}
+
+/// Removes the unvalidated end of `branch` if only echoes can have certified it so soon. A block awaits
+/// those EBs like uncertified ones, so that a fast quorum does not cost it its body.
+fn split_off_early_certified<'a>(
+    now: Timestamp,
+    branch: &mut Vec<&'a PendingEb>,
+) -> Vec<&'a PendingEb> {
+    let count = count_validated(branch);
+    match branch.get(count) {
+        Some(first)
+            if first.wait_rule.has_echo() && now < first.time + first.wait_rule.get_min_age() =>
+        {
+            branch.split_off(count)
+        }
+        _ => Vec::new(),
     }
 }

@@ -27,7 +27,11 @@ impl Fixture {
     }
 
     fn with_genesis(edit_genesis: fn(&mut surge_consensus::Genesis)) -> Self {
-        let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], edit_genesis);
+        Self::with_stakes(&[1], edit_genesis)
+    }
+
+    fn with_stakes(stakes: &[u64], edit_genesis: fn(&mut surge_consensus::Genesis)) -> Self {
+        let network = TestNetwork::with_genesis(ChainRule::Pipelined, stakes, edit_genesis);
         let now = network.config.start_time;
         let view = ChainView {
             confirmed: network.genesis_block.clone(),
@@ -120,15 +124,16 @@ impl Fixture {
         self.endorsement.set_chain(&mut self.effects, view.into());
     }
 
-    fn count_planned_commits(&self) -> usize {
+    fn plan_block(&self, delay_ms: u64) -> BlockPlan {
         let (config, now) = (
             &self.network.config,
-            self.effects.now + Duration::from_secs(5),
+            self.effects.now + Duration::from_millis(delay_ms),
         );
-        let plan =
-            self.endorsement
-                .plan_block(now, &config.initial_parameters, config.get_slot(now));
-        plan.commits.len()
+        (self.endorsement).plan_block(now, &config.initial_parameters, config.get_slot(now))
+    }
+
+    fn count_planned_commits(&self) -> usize {
+        self.plan_block(5_000).create_body().commits().len()
     }
 
     fn plan_eb_tip(&self, delay: Duration) -> Option<AnnouncementId> {
@@ -326,4 +331,33 @@ fn eb_is_smaller_while_voters_are_behind() {
     assert_eq!(available_bytes[0], max_bytes);
     assert!(available_bytes[0].abs_diff(available_bytes[1]) <= 3);
     assert!(available_bytes[0].abs_diff(2 * available_bytes[2]) <= 6);
+}
+
+#[test]
+fn block_commits_unvalidated_ebs_only_up_to_one_that_is_anchored_in_its_parent() {
+    let mut fixture = Fixture::with_genesis(|genesis| genesis.set_min_gap(8));
+    let parent = fixture.announce_eb(None);
+    fixture.certify_eb(parent);
+    assert_eq!(fixture.plan_block(5_000).create_body().commits().len(), 1);
+    // The block of the child may conflict with `parent`, until a quorum has voted on top of both.
+    let child = fixture.announce_eb(Some(parent));
+    assert_eq!(fixture.plan_block(5_000).create_body().commits().len(), 0);
+    fixture.certify_eb(child);
+    let plan = fixture.plan_block(5_000);
+    assert_eq!(plan.create_body().commits().len(), 2);
+    assert!(plan.body.is_none());
+}
+
+#[test]
+fn eb_that_echoes_have_certified_early_leaves_a_block_its_body() {
+    let mut fixture = Fixture::with_stakes(&[1, 1], |genesis| genesis.set_min_gap(8));
+    let id = fixture.announce_eb(None);
+    fixture.certify_eb(id);
+    let plan = fixture.plan_block(1_000);
+    assert_eq!(
+        (plan.eb_tip, plan.create_body().commits().len()),
+        (Some(id), 0)
+    );
+    assert_eq!(plan.body.map(|body| body.awaited.len()), Some(1));
+    assert!(fixture.plan_block(1_250).body.is_none());
 }
