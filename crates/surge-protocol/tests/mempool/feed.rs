@@ -248,3 +248,30 @@ fn an_announced_transaction_is_reported_before_its_child_once_its_bytes_arrive()
     assert!(subscriber.feed.is_complete());
     assert!(subscriber.pending.keys().eq(&[parent.id(), child.id()]));
 }
+
+#[test]
+fn a_child_is_included_with_a_parent_that_moves_to_another_block_without_its_bundle() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    let child = network.create_child(&parent);
+    node.add_body(&[&parent]);
+    let bundles = [&parent, &child].map(|transaction| {
+        network.create_bundle(node.get_slot(), std::slice::from_ref(transaction))
+    });
+    node.add_bundle(bundles[1].clone());
+    let mut subscriber = Subscriber::new(&node);
+    assert_eq!(
+        subscriber.read_events(&mut node),
+        [summarize("pending", &child, None)]
+    );
+
+    node.roll_back_chain();
+    node.announce_endorser_block(&surge_consensus::testing::select_bundles(bundles.into()));
+    node.commit_branch();
+    let events = subscriber.read_events(&mut node);
+    assert!(
+        events.ends_with(&[summarize("included", &child, None), BASELINE]),
+        "{events:?}"
+    );
+}

@@ -132,6 +132,7 @@ impl PendingFeed {
             batch: view.begin_batch(config, slot),
             stake_budget: TraversalBudget(MAX_TRANSACTION_WORK),
             order_budget: TraversalBudget(MAX_TRANSACTION_WORK),
+            retracted: Default::default(),
             events,
         };
         let needs_baseline = update.follow_views();
@@ -234,6 +235,8 @@ struct Update<'a> {
     order_budget: TraversalBudget,
     /// Transactions that may have become valid, or may have left the mempool.
     candidates: VecDeque<TransactionId>,
+    /// What this update has retracted. The view lacks the bytes of those that a new block includes.
+    retracted: foldhash::HashMap<TransactionId, Arc<FeedTransaction>>,
     events: Vec<FeedEvent>,
 }
 
@@ -334,7 +337,9 @@ impl Update<'_> {
     ) {
         if let Some(entry) = self.feed.graph.entries.get_mut(&id) {
             entry.is_selected = true;
-        } else if let Some(pending) = self.describe_selected(id, get_output, bytes) {
+        } else if let Some(pending) = (self.describe_selected(id, get_output, bytes).map(Arc::new))
+            .or_else(|| self.retracted.remove(&id))
+        {
             self.report_transaction(pending, true);
         }
     }
@@ -440,7 +445,7 @@ impl Update<'_> {
                         spent_addresses,
                         bundle_arrival_time,
                     };
-                    return self.report_transaction(pending, false);
+                    return self.report_transaction(Arc::new(pending), false);
                 }
                 Err(TransactionError::MissingInput(input)) => rejection = Some(Some(input)),
                 _ => rejection = rejection.or(Some(None)),
@@ -480,9 +485,9 @@ impl Update<'_> {
         )
     }
 
-    fn report_transaction(&mut self, pending: FeedTransaction, is_selected: bool) {
+    fn report_transaction(&mut self, pending: Arc<FeedTransaction>, is_selected: bool) {
         let (graph, withheld) = (&mut self.feed.graph, &mut self.feed.withheld);
-        let (id, pending) = (pending.transaction.id(), Arc::new(pending));
+        let id = pending.transaction.id();
         withheld.remove_transaction(id);
         self.candidates.extend(withheld.iter_children(id));
         let order_conflict = (!is_selected)
@@ -528,6 +533,7 @@ impl Update<'_> {
                 continue;
             };
             let retraction = Retraction { reason, conflict };
+            self.retracted.insert(id, pending.clone());
             self.events.push(FeedEvent::Retraction(pending, retraction));
             self.candidates.push_back(id);
             queue.extend(
