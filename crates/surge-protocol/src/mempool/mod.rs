@@ -602,6 +602,7 @@ impl Mempool {
             is_lane_stalled: self.pool.is_lane_stalled(),
             last_certificate_time: self.pool.last_certificate_time(),
             tip_slot: self.views.chain.tip().slot,
+            diffusion_time: self.pool.diffusion_time(),
             awaited_inputs: Default::default(),
             reserved_inputs: Default::default(),
             read_count: 0.into(),

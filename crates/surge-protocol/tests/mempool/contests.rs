@@ -236,3 +236,20 @@ fn a_rebuilt_settlement_beats_a_cancellation_of_an_order_that_has_landed_meanwhi
     let rebuilt = race.receive_spend(race.begin_spend(2, 200), 4);
     assert_eq!(race.select_spends(), [rebuilt.id()]);
 }
+
+#[test]
+fn a_cancellation_waits_longer_for_a_settlement_while_bundles_spread_slowly() {
+    let mut race = Race::new();
+    for fund_index in 10..14 {
+        let (network, slot) = (&race.node.network, race.node.get_slot());
+        let data = network.create_endorser_block(slot, &[network.create_payment(fund_index)]);
+        race.node.advance_seconds(4);
+        race.node.add_bundle(data.bundles[0].clone());
+        race.node.announce_endorser_block(&data);
+        race.node.commit_branch();
+    }
+    race.receive_spend(race.begin_spend(1, 100), 5);
+    assert_eq!(race.select_spends(), []);
+    let settlement = race.receive_spend(race.begin_spend(2, 200), 0);
+    assert_eq!(race.select_spends(), [settlement.id()]);
+}

@@ -57,6 +57,8 @@ pub(super) struct BundlePool {
     next_sequence: u64,
     /// Producers have taken what they could of the bundles that arrived before this time.
     selection_horizon: Timestamp,
+    /// The time in which nine of ten bundles of an EB have arrived, as a moving mean over EBs.
+    diffusion_time: Duration,
     is_lane_stalled: bool,
     last_certificate_time: Timestamp,
     /// The sequence numbers of the transactions of rolled-back bodies, with the time of the rollback.
@@ -80,6 +82,7 @@ impl BundlePool {
             eviction_time: None,
             next_sequence: 0,
             selection_horizon: Timestamp::default(),
+            diffusion_time: Duration::ZERO,
             is_lane_stalled: false,
             last_certificate_time: Timestamp::default(),
             rolled_back: VecDeque::new(),
@@ -247,15 +250,22 @@ impl BundlePool {
         }
         let config = self.config.clone();
         for batch in change.iter_added() {
-            let mut arrival_times = Vec::new();
+            let (mut arrival_times, mut ages) = (Vec::new(), Vec::new());
             self.update_entries([batch].into_iter(), |entry, mask| {
                 entry.unselected &= !mask;
                 // An overloaded node receives bundles long after the producers have.
                 let seal_time = config.get_slot_start(entry.bundle.bundle.slot());
+                ages.push(entry.arrival_time.duration_since(seal_time));
                 arrival_times.extend(
                     (!entry.bundle.bundle.is_urgent()).then_some(entry.arrival_time.min(seal_time)),
                 );
             });
+            ages.sort_unstable();
+            if let Some(&age) = ages.get(ages.len() * 9 / 10) {
+                // A producer can select old bundles of its own, so one EB counts only so much.
+                self.diffusion_time =
+                    (3 * self.diffusion_time + age.min(super::SELECTION_TIMEOUT)) / 4;
+            }
             arrival_times.sort_unstable();
             if let Some(median) = arrival_times.get(arrival_times.len() / 2) {
                 self.selection_horizon = *median;
@@ -364,6 +374,10 @@ impl BundlePool {
 
     pub fn blocked(&self) -> &BlockedTransactions {
         &self.examiner.blocked
+    }
+
+    pub fn diffusion_time(&self) -> Duration {
+        self.diffusion_time
     }
 
     pub fn selection_horizon(&self) -> Timestamp {

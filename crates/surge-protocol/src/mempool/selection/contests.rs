@@ -2,9 +2,9 @@
 //!
 //! A cancellation and a settlement of one order can be admitted at two nodes before either has seen
 //! the other's bundle. If the cancellation wins, the settlement and all its descendants are lost.
-//! So a *lone spend* of a script output waits for [`PROPAGATION_DELAY`], and yields to a rival that
-//! arrives in that time and pays more. From [`SELECTION_TIMEOUT`] on it is tried after that rival, so
-//! only a rival that is selected, and therefore pays, can displace it.
+//! So a *lone spend* of a script output waits for a *window*, and yields to a rival that arrives in
+//! that time and pays more. After a timeout it is tried after that rival, so only a rival that is
+//! selected, and therefore pays, can displace it. Both times grow while bundles spread slowly.
 
 use std::{cmp::Ordering, time::Duration};
 
@@ -16,9 +16,14 @@ use crate::mempool::{
     pool::{Candidate, iter_masked},
 };
 
+/// It bounds how long a rival that never pays can delay a lone spend.
+const MAX_DELAY_FACTOR: f64 = 3.0;
+
 /// The conflicts among the candidates that run Plutus scripts.
 #[derive(Default)]
 pub(super) struct Contests {
+    /// Multiplies [`PROPAGATION_DELAY`] for the window, and [`SELECTION_TIMEOUT`] for the timeout.
+    delay_factor: f64,
     /// By transaction, a rival that pays more and has arrived in time.
     outbidders: HashMap<TransactionId, TransactionId>,
     /// The transactions that have a rival which pays less.
@@ -27,7 +32,12 @@ pub(super) struct Contests {
 
 impl Contests {
     /// Compares the inputs of `candidates`, in order of arrival, as far as `max_work` could select them.
-    pub fn new(candidates: &[Candidate], max_work: Work) -> Self {
+    /// Most bundles spread within `diffusion_time`.
+    pub fn new(candidates: &[Candidate], max_work: Work, diffusion_time: Duration) -> Self {
+        // The spend must reach its rival's sender, and the rival and its last parent this node.
+        let delay_factor = (3 * diffusion_time)
+            .div_duration_f64(PROPAGATION_DELAY)
+            .clamp(1.0, MAX_DELAY_FACTOR);
         let transactions = (candidates.iter())
             .filter(|candidate| candidate.summary.script_work > 0)
             .flat_map(|candidate| {
@@ -42,7 +52,13 @@ impl Contests {
             *remaining_work = remaining_work.checked_sub(bid.0.get_application_work())?;
             Some(bid)
         });
-        let (mut contests, mut highest_bids) = (Self::default(), HashMap::default());
+        let (mut contests, mut highest_bids) = (
+            Self {
+                delay_factor,
+                ..Self::default()
+            },
+            HashMap::default(),
+        );
         let inputs =
             transactions.flat_map(|bid| bid.0.inputs().iter().map(move |input| (input, bid)));
         for (input, bid @ (later, later_time)) in inputs {
@@ -57,7 +73,7 @@ impl Contests {
                 Ordering::Greater => {
                     *highest_bid = bid;
                     contests.leaders.insert(later.id());
-                    if later_time <= earlier_time + PROPAGATION_DELAY {
+                    if later_time <= earlier_time + PROPAGATION_DELAY.mul_f64(delay_factor) {
                         contests.outbidders.insert(earlier.id(), later.id());
                     }
                 }
@@ -74,7 +90,7 @@ impl Contests {
     /// Returns whether `transaction` is a lone spend that waits at `age`: for its outbidder, or for a
     /// first rival.
     pub fn is_open(&self, transaction: &VerifiedTransaction, age: Duration) -> bool {
-        let id = transaction.id();
+        let (id, age) = (transaction.id(), age.div_f64(self.delay_factor));
         transaction.find_lone_script_input().is_some()
             && match self.outbidders.contains_key(&id) {
                 // Its rival may also have been lost with an ancestor, and is then about to be sent again.

@@ -53,7 +53,11 @@ impl MempoolSnapshot {
         let mut batch = begin_batch(config, context, &pending.ledger, slot, Lane::Endorser);
         let max_work = available_work.min(context.parameters.get_work_limits().max_eb_ns);
         batch.set_work_limit(max_work);
-        let contests = Contests::new(&candidates, self.limits.max_selection_work);
+        let contests = Contests::new(
+            &candidates,
+            self.limits.max_selection_work,
+            self.diffusion_time,
+        );
         candidates.sort_by_cached_key(|candidate| Reverse(compute_priority(candidate)));
         let mut builder = ManifestBuilder {
             parameters: &context.parameters,

@@ -9,7 +9,7 @@ mod reserve;
 mod selector;
 mod sources;
 
-use std::{cell::Cell, collections::VecDeque, sync::Arc};
+use std::{cell::Cell, collections::VecDeque, sync::Arc, time::Duration};
 
 use foldhash::{HashMap, HashSet};
 use surge_consensus::{BundleHash, ChainConfig, EpochContext, Manifest, Timestamp, ValidatedEb};
@@ -40,6 +40,8 @@ pub struct MempoolSnapshot {
     pub(super) is_lane_stalled: bool,
     pub(super) last_certificate_time: Timestamp,
     pub(super) tip_slot: Slot,
+    /// The time in which nine of ten recently selected bundles have reached this node.
+    pub(super) diffusion_time: Duration,
     /// What the known transactions of unvalidated EBs spend or read.
     pub(super) awaited_inputs: HashSet<OutputReference>,
     /// The inputs of the transactions that EBs leave to ranking blocks, with their fee levels and ids.
