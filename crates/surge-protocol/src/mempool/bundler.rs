@@ -52,7 +52,6 @@ impl Staging {
     ) -> Option<Vec<Arc<VerifiedTransaction>>> {
         let (mut bundle_bytes, mut count, mut is_due) = (BUNDLE_OVERHEAD_BYTES, 0, false);
         let is_turn = turn_wait == Some(Duration::ZERO);
-        let is_turn_near = turn_wait.is_some_and(|wait| wait <= MAX_TURN_WAIT);
         for next in self
             .transactions
             .iter()
@@ -63,6 +62,8 @@ impl Staging {
                 is_due = true;
                 break;
             }
+            let is_turn_near =
+                turn_wait.is_some_and(|wait| wait <= MAX_TURN_WAIT.min(next.seal_interval));
             is_due |= is_turn || !is_turn_near && self.last_seal_time + next.seal_interval <= now;
             count += 1;
         }

@@ -20,6 +20,8 @@ use crate::Effects;
 
 /// The wait after which a transaction outside the backlog is listed.
 const LISTING_AGE: Duration = Duration::from_secs(30);
+/// The longest seal interval of a transaction that runs scripts, like one of its tracked parents.
+const MAX_CHAIN_SEAL_INTERVAL: Duration = Duration::from_millis(400);
 
 impl Mempool {
     /// Releases the highest fees, and then what the pacer permits.
@@ -200,6 +202,13 @@ impl Mempool {
                 .get_claim_wait(effects, self.flow.lane.has_backlog())
                 * (!is_claimed).into();
             seal_interval = self.get_seal_interval(effects);
+        }
+        // No peer may seal a batcher's chain, and each delay lets a cancellation overtake it.
+        let has_scripts = |parent: &Entry| parent.transaction.has_plutus_scripts();
+        if transaction.has_plutus_scripts()
+            && self.local.iter_parents(&transaction).any(has_scripts)
+        {
+            seal_interval = seal_interval.min(MAX_CHAIN_SEAL_INTERVAL);
         }
         // A bundle costs every node as much CPU time as several transactions.
         if self.flow.lane.is_quorum_slow() && !is_urgent {

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use surge_consensus::{ChainRule, testing::TestNetwork};
+use surge_ledger::costly::CostlyScript;
 use surge_protocol::{
     PeerId,
     mempool::{EncodedTransaction, MempoolMessage},
@@ -255,4 +256,18 @@ fn a_backlog_of_downloads_makes_partial_bundles_rarer() {
     }
     // One every 1.8 s instead of every 1.1 s.
     assert_eq!(node.sealed.len(), 3);
+}
+
+#[test]
+fn a_chain_of_scripts_does_not_wait_for_a_turn() {
+    let mut node = create_node();
+    let [mut tip, _] = crate::scripts::create_mints(&NETWORK);
+    node.submit_transaction(&tip).unwrap();
+    for _ in 0..3 {
+        let script = CostlyScript::create_succeeding(crate::scripts::UNITS);
+        tip = NETWORK.sign_transaction(script.add_to(begin_child(&[&tip]), NETWORK.funds[5].0));
+        node.submit_transaction(&tip).unwrap();
+        (0..5).for_each(|_| node.advance_step());
+        assert!(node.get_sealed_ids().contains(&tip.id()));
+    }
 }

@@ -13,7 +13,7 @@ use surge_protocol::{
 
 use crate::node::*;
 
-const UNITS: ExUnits = ExUnits {
+pub const UNITS: ExUnits = ExUnits {
     memory: 100_000,
     steps: 100_000_000,
 };
