@@ -553,6 +553,7 @@ impl Mempool {
         {
             return;
         }
+        self.resume_script_checks(&bundle.transactions);
         self.start_script_jobs(effects);
         let age = effects
             .now

@@ -110,6 +110,8 @@ struct BundledRequest {
     retry_delay: Duration,
 }
 
+type Retry = (Timestamp, BundledRequest);
+
 /// The id does not cover the `is_valid` flag.
 type CheckKey = (TransactionId, bool);
 
@@ -124,7 +126,9 @@ pub(super) struct ScriptChecks {
     unanswered: BTreeMap<(SubmissionId, TransactionId), (Timestamp, Submission)>,
     /// The newest job for admissions, and from when it overtakes bundles.
     admission_job: Option<(JobId, Timestamp)>,
-    retries: BTreeSet<(Timestamp, BundledRequest)>,
+    /// Each with the parent that its last check lacked.
+    retries: BTreeMap<Retry, Option<TransactionId>>,
+    retries_by_parent: HashMap<TransactionId, BTreeSet<Retry>>,
     passed: foldhash::HashSet<CheckKey>,
     /// When each key of `passed` is forgotten.
     expiries: VecDeque<(Timestamp, CheckKey)>,
@@ -260,10 +264,38 @@ impl ScriptChecks {
         }
     }
 
-    fn schedule_retry(&mut self, now: Timestamp, mut request: BundledRequest) {
+    fn schedule_retry(
+        &mut self,
+        now: Timestamp,
+        mut request: BundledRequest,
+        parent: Option<TransactionId>,
+    ) {
         let delay = request.retry_delay;
         request.retry_delay = (2 * delay).min(CHECK_INTERVAL);
-        self.retries.insert((now + delay, request));
+        let retry = (now + delay, request);
+        self.retries.insert(retry, parent);
+        if let Some(parent) = parent {
+            self.retries_by_parent
+                .entry(parent)
+                .or_default()
+                .insert(retry);
+        }
+    }
+
+    fn pop_due_retry(&mut self, now: Timestamp) -> Option<BundledRequest> {
+        let entry = self
+            .retries
+            .first_entry()
+            .filter(|entry| entry.key().0 <= now)?;
+        let (retry, parent) = entry.remove_entry();
+        if let Some(parent) = parent
+            && let Some(siblings) = self.retries_by_parent.get_mut(&parent)
+            && siblings.remove(&retry)
+            && siblings.is_empty()
+        {
+            self.retries_by_parent.remove(&parent);
+        }
+        Some(retry.1)
     }
 }
 
@@ -415,13 +447,20 @@ impl Mempool {
                 scripts.charge_unpaid_work(source, work);
             }
         }
-        while let Some(&(time, request)) = self.scripts.retries.first()
-            && time <= now
-        {
-            self.scripts.retries.pop_first();
+        while let Some(request) = self.scripts.pop_due_retry(now) {
             self.queue_bundled(request);
         }
         self.start_script_jobs(effects);
+    }
+
+    /// Ends the backoff of the checks that lacked one of `parents`.
+    pub(super) fn resume_script_checks(&mut self, parents: &[Arc<VerifiedTransaction>]) {
+        for parent in parents {
+            for retry in (self.scripts.retries_by_parent.remove(&parent.id())).unwrap_or_default() {
+                self.scripts.retries.remove(&retry);
+                self.queue_bundled(retry.1);
+            }
+        }
     }
 
     fn queue_bundled(&mut self, request: BundledRequest) {
@@ -506,8 +545,15 @@ impl Mempool {
                     self.pool.mark_checked(request.hash, request.index)
                 }
                 (Request::Bundled(_), Err(error)) if is_flag_mismatch(&error) => {}
-                (Request::Bundled(request), Err(_)) => {
-                    self.scripts.schedule_retry(effects.now, request)
+                (Request::Bundled(request), Err(error)) => {
+                    // Copies of a known parent must not repeat the check.
+                    let parent = match error {
+                        TransactionError::MissingInput(input) => Some(input.transaction_id),
+                        _ => None,
+                    };
+                    let parent =
+                        parent.filter(|id| self.pool.index().iter_copies(*id).next().is_none());
+                    self.scripts.schedule_retry(effects.now, request, parent)
                 }
             }
         }
@@ -642,7 +688,7 @@ impl Mempool {
             return None;
         }
         if !is_selectable {
-            self.scripts.schedule_retry(now, request);
+            self.scripts.schedule_retry(now, request, None);
         }
         is_selectable.then_some(transaction)
     }

@@ -310,3 +310,15 @@ fn a_child_is_admitted_while_the_check_of_its_bundled_parent_backs_off() {
     node.advance_seconds(1);
     assert!(matches!(node.answers[..], [Ok(())]), "{:?}", node.answers);
 }
+
+#[test]
+fn a_late_parent_ends_the_backoff_of_a_bundled_script() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [parent, child] = create_script_child(&network);
+    node.add_bundle(create_bundle(&network, 1, std::slice::from_ref(&child)));
+    node.advance_seconds(2);
+    node.add_bundle(create_bundle(&network, 1, std::slice::from_ref(&parent)));
+    node.advance_step();
+    assert_eq!(node.select_body(40_000), [parent.id(), child.id()]);
+}
