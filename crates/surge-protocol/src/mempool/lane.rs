@@ -329,13 +329,6 @@ impl LaneMonitor {
         gains.map(|gain| gain.max(spare * f64::from(!self.is_paused())))
     }
 
-    /// Returns 1 while bundles wait neither for links nor for certificates, and 0 once they are late.
-    pub fn compute_headroom(&self) -> f64 {
-        let lag_fraction = (self.get_lag()).div_duration_f64(self.limits.certification_delay);
-        let host_fraction = self.get_host_wait().div_duration_f64(TARGET_WAIT * 3 / 2);
-        (2.0 * (1.0 - lag_fraction.max(host_fraction))).clamp(0.0, 1.0)
-    }
-
     /// Returns whether the network holds almost no bundles, with or without a quorum.
     pub fn is_network_empty(&self) -> bool {
         !self.is_host_congested()

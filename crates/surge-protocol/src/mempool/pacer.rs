@@ -199,11 +199,8 @@ impl ReleasePacer {
                 false => lane.get_capacity() * PRIORITY_FRACTION,
             };
         (self.priority_allowance).refill_bytes(interval, priority_bytes_per_s);
-        let awaited_bytes_per_s = sizes.get_queued_bytes(QueueClass::Requested) as f64
-            + sizes.get_queued_bytes(QueueClass::Dependent) as f64 / 20.0;
-        let max_bytes_per_s = lane.get_base_rate() * (2.0 * self.share).max(1.0 / REQUEST_DIVISOR);
-        let request_bytes_per_s =
-            awaited_bytes_per_s.min(max_bytes_per_s) * lane.compute_headroom();
+        let request_bytes_per_s = lane.get_base_rate() / REQUEST_DIVISOR
+            * f64::from(!lane.is_late() && !lane.has_long_backlog());
         (self.request_allowance).refill_bytes(interval, request_bytes_per_s);
         self.has_spare_capacity = lane.has_spare_capacity() && median_wait_s < 1.0;
         self.spare_bytes = match self.has_spare_capacity {
@@ -244,9 +241,7 @@ impl ReleasePacer {
         if class.is_none() {
             (self.priority_allowance).take_bytes(size as f64, self.bytes_per_s / 2.0);
         }
-        if matches!(class, Some(QueueClass::Requested | QueueClass::Dependent))
-            && self.has_request_allowance()
-        {
+        if class == Some(QueueClass::Requested) && self.has_request_allowance() {
             self.request_allowance.take_bytes(size as f64, 0.0);
             return self.link_allowance.take_bytes(size as f64, 0.0);
         }

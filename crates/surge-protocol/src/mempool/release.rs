@@ -141,11 +141,11 @@ impl Mempool {
         ]
         .map(|class| get_head(QueueOrder::Age(class)));
         // A node that stood in for a heavy client has its backlog, but not its share.
-        let dependent = requested.or(dependent);
-        let first = highest.or(dependent.filter(|_| pacer.has_request_allowance()));
+        let first = highest.or(requested.filter(|_| pacer.has_request_allowance()));
         if first.is_some() || !pacer.has_allowance() {
             return first;
         }
+        let dependent = requested.or(dependent);
         // After a short outage, the backlog can still land within the minute, so the oldest go first.
         if backlog.is_some_and(|(_, head)| self.get_age(now, head) < MAX_BURST_WAIT) {
             return dependent.or(backlog);
