@@ -210,3 +210,8 @@ And do `sibling_blocks` and `late_release` cause refusals with 24% of the stake?
 Under the two attacks, one settlement was refused, as were five without any attack. The slowest 1% without faults were at the nodes of five starved machines.
 The outage failed because of a [false CPU shortage](recovery-and-price.md#an-outage-that-looked-like-a-cpu-shortage), and because **the links have no spare capacity at this size**: the best minute landed 2,051 tx/s of a load of 1,950.
 Without faults, the median node sent 873 kB/s of bundles, 33 of their inventories, 26 of announcements, 24 of manifests, 18 of headers, 26 of bodies and 12 of votes. While the backlog drained, duplicates rose from 33 to 75 kB/s.
+
+## Recovery without the false shortage
+
+**The question.** Does an outage still cause refusals once reports of a slow quorum need evidence, and returning voters have little to download? And what do the changes since `8f63afb9` give without faults and under a Byzantine fifth?
+The scenario has 95 s without faults, the attack for 90 s, 50 s for its aftermath, and the outage with 130 s for its own. We start spare machines and use the 100 from which other tenants take least, because that share persists and a pool is meant to have 4 cores.

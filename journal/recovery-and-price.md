@@ -153,7 +153,7 @@ Logs of [all 600 nodes](full-size.md#why-an-outage-lasts) showed five causes tha
 
 The backlog's gain then yielded sooner: a margin of 0.45 instead of 0.3, and a steeper response to the link's queue. With the parents' allowance no longer stopped by that queue, independent payments from 30 s after the return had a p99 of 10.4 s instead of 16.7 s, at the same rate.
 
-**Wrong guess:** that dependents wait long because the spare capacity goes to the wrong nodes. An allowance in proportion to each node's dependents (LOSING, removed) left their p99 at 84-97 s in four variants, and refused 19-115 rows instead of 2.
+**Wrong guess:** that dependents wait long because the spare capacity goes to the wrong nodes. An allowance in proportion to each node's dependents (`7f7adb5f`, removed) left their p99 at 84-97 s in four variants, and refused 19-115 rows instead of 2.
 
 **Their limit.** A busy trader spends its change after about 65 s, so the backlog of a 60 s outage is needed at once, at the rate at which it arose. With a load L, a capacity C and a share h of such traders, they get C − (1 − h) L once independent payments go first.
 A payment that is sent t seconds after the outage began then waits 67 s + t (h L / (C − (1 − h) L) − 1). For h = 0.6 and L = 0.82 C, that is 43 s at 30 s after the return, and the target of 30 s needs L = 0.7 C. Only fewer bytes can give that.
