@@ -31,7 +31,7 @@ Ages came from a round and a header that the signers choose; they now come from 
 |---|---|---|
 | What a trusted checkpoint names | Also the hashes of two validator sets | The block hash alone binds no committee. A state hash would need its inputs, 9 kB per block, on every peer |
 | The direction of the headers | Downward, each with its outcome and history hash. A false one is detected at once, and a verified one can be stored for good | Upward: nothing is authentic until the end, so a year of headers would wait in a staging area, and no liar could be named |
-| The bodies of skipped blocks | Fetched by the backfill, which completes each block's record | Before the import, as until now: pruned peers lack them, and they had to fit in memory. Their certificates are no longer verified; the checkpoint covers them |
+| The bodies of skipped blocks | Fetched by the backfill, which completes each block's record | Before the import, as until now: pruned peers lack them, and they had to fit in memory. The first version verified none of their certificates, because the checkpoint covers them. That left a path on which a node served a certificate unverified, so the backfill now verifies each, at 2 ms (estimated) |
 | Where chunks wait | One file each, named by range and hash, without a sync | The LSM tree writes each twice |
 | Resuming | Staged chunks join the outputs that the node has, so the usual fingerprints skip them | Resuming the same snapshot only: peers cannot keep one for every slow node |
 | An invalid state | Detected at the end; the peers that offered all of it are banned | A lattice hash per group of chunks: a liar makes the last group fit, so it saves only half of the download |

@@ -89,6 +89,10 @@ pub enum Problem {
     )]
     StateHashMismatch,
     #[error(
+        "the finalized block at height {0}, which a snapshot skipped, has an invalid certificate or commit; a quorum has signed an invalid chain, so do not trust this node's state"
+    )]
+    InvalidHistory(Height),
+    #[error(
         "no peer serves the transactions of the block at height {0}; if all have pruned them, restore a newer backup"
     )]
     BackfillStalled(Height),

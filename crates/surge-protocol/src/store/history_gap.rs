@@ -174,6 +174,16 @@ impl SnapshotImport {
     pub fn heights(&self) -> Range<Height> {
         self.base.height + 1..self.target.height + 1
     }
+
+    /// Iterates over the epochs of `base`, of `target` and of their anchors. The backfill needs those.
+    pub fn iter_epochs(&self) -> impl Iterator<Item = surge_consensus::EpochSummary> {
+        let contexts = [&self.base, &self.target].into_iter().flat_map(|block| {
+            let contexts = block.anchors().iter().map(|anchor| &anchor.context);
+            contexts.chain([block.praos.context()])
+        });
+        let contexts = BTreeMap::from_iter(contexts.map(|context| (context.epoch, context)));
+        contexts.into_values().map(|context| (&**context).into())
+    }
 }
 
 /// All transaction data of one block.

@@ -2,11 +2,13 @@
 //! snapshot sync or write sets, and that of a damaged block.
 //!
 //! It only demands bodies and EBs. Diffusion reads what is intact from the disk, and fetches the rest.
+//! A block that a snapshot has skipped is kept and indexed only once its certificates are verified.
 
-use std::{collections::VecDeque, mem, ops::Range, sync::Arc};
+use std::{collections::VecDeque, mem, ops::Range, sync::Arc, time::Duration};
 
-use surge_consensus::{BlockBody, EbCommit, Header, Height, Timestamp};
+use surge_consensus::{BlockBody, ChainConfig, EbCommit, EpochContext, Header, Height, Timestamp};
 
+use super::skipped_commits::{CommitVerdict, create_verification_job};
 use super::{SyncJobResult, history::HistorySync};
 use crate::diffusion::{Demand, Diffusion, ENTRY_OVERHEAD_BYTES, EbDemand, EbStatus};
 use crate::{
@@ -18,6 +20,18 @@ use crate::{
 /// Blocks that are demanded at once, so that the link stays busy between two of them.
 const WINDOW_BLOCK_COUNT: usize = 4;
 
+const READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The verification of a block's commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum CommitState {
+    /// A job may start from this time on.
+    Unverified(Timestamp),
+    Verifying,
+    Valid,
+    Invalid,
+}
+
 /// A block whose data the store may lack.
 #[derive(Debug)]
 struct IncompleteBlock {
@@ -26,6 +40,7 @@ struct IncompleteBlock {
     applied_commit_count: usize,
     /// False for a body that is void by the order of its commits. No node keeps its EBs. A link does not tell that.
     needs_ebs: Option<bool>,
+    commit_state: CommitState,
 }
 
 impl IncompleteBlock {
@@ -42,6 +57,10 @@ impl IncompleteBlock {
             is_void: block.is_void(),
             applied_commit_count,
             needs_ebs,
+            commit_state: match block.linked_outcome {
+                Some(_) => CommitState::Unverified(Timestamp::default()),
+                None => CommitState::Valid,
+            },
             header: block.header?,
         })
     }
@@ -57,7 +76,10 @@ impl IncompleteBlock {
 
 #[derive(Debug)]
 pub(crate) struct Backfill {
+    config: Arc<ChainConfig>,
     view: Arc<ChainView>,
+    /// The epochs of the last verified block.
+    contexts: Vec<Arc<EpochContext>>,
     /// The stored range of heights that may lack bundles. A height leaves it only when it is
     /// confirmed, because another fork may commit other EBs there.
     heights: Range<Height>,
@@ -83,13 +105,20 @@ pub(crate) struct Backfill {
 }
 
 impl Backfill {
-    pub(super) fn new(view: Arc<ChainView>, recovered: &RecoveredState, fetches_gap: bool) -> Self {
+    pub(super) fn new(
+        config: Arc<ChainConfig>,
+        view: Arc<ChainView>,
+        recovered: &RecoveredState,
+        fetches_gap: bool,
+    ) -> Self {
         let mut heights = recovered.backfill_heights.clone();
         // An earlier run may have passed the gap without fetching it.
         if fetches_gap {
             heights = recovered.history_gap.extend_heights(heights);
         }
         Self {
+            config,
+            contexts: Vec::new(),
             fetches_gap,
             unlinked: (recovered.unlinked_history.first())
                 .map(|history| (history.heights.start, 0)),
@@ -155,14 +184,65 @@ impl Backfill {
     }
 
     pub(super) fn start_repair(&mut self, effects: &Effects, block: Option<ConfirmedBlock>) {
-        if let Some(block) = block.and_then(IncompleteBlock::from_entry)
+        if let Some(mut block) = block.and_then(IncompleteBlock::from_entry)
             && self.may_repair(block.header.height)
+            && !self.gap.contains(block.header.height)
         {
+            block.commit_state = CommitState::Valid;
             self.repair = Some((block, effects.now + effects.limits.sync.repair_timeout));
         }
     }
 
+    pub(super) fn handle_verdict(
+        &mut self,
+        effects: &Effects,
+        height: Height,
+        verdict: CommitVerdict,
+    ) {
+        let Some(block) = (self.window.iter_mut()).find(|block| block.header.height == height)
+        else {
+            return;
+        };
+        self.needs_advance = true;
+        block.commit_state = match verdict {
+            CommitVerdict::Valid(contexts) => {
+                self.contexts = contexts;
+                CommitState::Valid
+            }
+            CommitVerdict::Invalid(reason) => {
+                tracing::error!(height, reason, "a finalized block has an invalid commit");
+                CommitState::Invalid
+            }
+            CommitVerdict::Unknown => CommitState::Unverified(effects.now + READ_RETRY_INTERVAL),
+        };
+    }
+
+    fn verify_commits(&mut self, effects: &mut Effects, diffusion: &Diffusion) {
+        for block in &mut self.window {
+            if matches!(block.commit_state, CommitState::Unverified(time) if time <= effects.now)
+                && let Some(body) = diffusion.get_body(&block.header.hash())
+            {
+                block.commit_state = CommitState::Valid;
+                if !body.commits().is_empty() {
+                    block.commit_state = CommitState::Verifying;
+                    let (config, header) = (self.config.clone(), block.header.clone());
+                    effects.spawn(create_verification_job(
+                        config,
+                        header,
+                        body,
+                        self.contexts.clone(),
+                    ));
+                }
+            }
+        }
+    }
+
     pub fn find_problem(&self, effects: &Effects) -> Option<Problem> {
+        if let Some(block) =
+            (self.window.iter()).find(|block| block.commit_state == CommitState::Invalid)
+        {
+            return Some(Problem::InvalidHistory(block.header.height));
+        }
         let deadline = self.progress_time? + effects.limits.sync.backfill_stall_timeout;
         (deadline <= effects.now).then_some(Problem::BackfillStalled(self.next_height))
     }
@@ -176,7 +256,8 @@ impl Backfill {
         }
         self.progress_time =
             (self.count_blocks() > 0).then(|| self.progress_time.unwrap_or(effects.now));
-        self.needs_advance |= self.repair.is_some();
+        let has_failed_read = |block: &IncompleteBlock| matches!(block.commit_state, CommitState::Unverified(time) if time > Timestamp::default());
+        self.needs_advance |= self.repair.is_some() || self.window.iter().any(has_failed_read);
         let is_durable = |(ticket, _): &mut (WriteTicket, u64)| *ticket <= effects.written_ticket;
         while self.pending_writes.pop_front_if(is_durable).is_some() {
             self.needs_advance = true;
@@ -217,6 +298,7 @@ impl Backfill {
             block.needs_ebs =
                 Some(self.gap.is_commit_in_order(block.header.height, &body) == Some(true));
         }
+        self.verify_commits(effects, diffusion);
         let pending_bytes: u64 = self.pending_writes.iter().map(|(_, bytes)| bytes).sum();
         if pending_bytes < effects.limits.sync.max_backfill_write_bytes
             && let Some(block) = self.window.front()
@@ -292,9 +374,10 @@ impl Backfill {
         if self.window.len() == WINDOW_BLOCK_COUNT || height >= self.heights.end || is_deferred {
             return;
         }
-        // The confirmed block may be restored, and only the store then knows a void body's EBs.
+        // The confirmed block may be restored, and only the store then knows a void body's EBs, and whether it is verified.
         let block = (self.view.get_block(height))
-            .filter(|block| !block.is_void() || height > self.view.confirmed.height);
+            .filter(|block| !block.is_void() || height > self.view.confirmed.height)
+            .filter(|_| !self.gap.contains(height));
         if let Some(entry) = block.and_then(|block| IncompleteBlock::from_entry((&**block).into()))
         {
             self.window.push_back(entry);
@@ -353,7 +436,8 @@ fn store_complete_block(
     diffusion: &Diffusion,
 ) -> Option<(BlockData, WriteTicket)> {
     let header = &block.header;
-    let body = diffusion.get_body(&header.hash())?;
+    let body = (diffusion.get_body(&header.hash()))
+        .filter(|_| block.commit_state == CommitState::Valid)?;
     let mut endorser_blocks = Vec::new();
     let mut objects = vec![Object::Body(header.hash(), body.clone())];
     for commit in block.get_required_commits(&body) {

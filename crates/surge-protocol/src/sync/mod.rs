@@ -14,13 +14,14 @@ mod message;
 mod proof_download;
 pub(crate) mod readiness;
 mod server;
+mod skipped_commits;
 mod snapshot;
 mod sources;
 mod status;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use surge_consensus::{CertificateError, ChainConfig, Checkpoint, CheckpointCertificate};
+use surge_consensus::{CertificateError, ChainConfig, Checkpoint, CheckpointCertificate, Height};
 use surge_crypto::Hash32;
 use surge_ledger::PoolId;
 
@@ -33,6 +34,7 @@ use self::{
     links::LinkJobResult,
     proof_download::ReceivedProof,
     server::SyncServer,
+    skipped_commits::CommitVerdict,
     snapshot::SnapshotSync,
     status::{Backlog, SyncStatus},
 };
@@ -63,6 +65,7 @@ pub enum SyncJobResult {
     StoredProofRead(Option<Checkpoint>),
     BackfillBlockRead(Option<ConfirmedBlock>),
     DamagedBlockRead(Option<ConfirmedBlock>),
+    SkippedCommitsVerified(Height, CommitVerdict),
 }
 
 #[derive(Debug)]
@@ -102,8 +105,8 @@ impl Synchronizer {
             server: SyncServer::new(settings.link_bytes_per_s),
             fetches_history: settings.fetches_history,
             history: HistorySync::new(config.clone(), recovered.unlinked_history.clone()),
-            snapshot: SnapshotSync::new(config, settings, &view),
-            backfill: Backfill::new(view, recovered, settings.fetches_history),
+            snapshot: SnapshotSync::new(config.clone(), settings, &view),
+            backfill: Backfill::new(config, view, recovered, settings.fetches_history),
         }
     }
 
@@ -220,6 +223,9 @@ impl Synchronizer {
             }
             SyncJobResult::History(result) => self.history.handle_job_result(effects, *result),
             SyncJobResult::BackfillBlockRead(block) => self.backfill.handle_stored_block(block),
+            SyncJobResult::SkippedCommitsVerified(height, verdict) => {
+                self.backfill.handle_verdict(effects, height, verdict)
+            }
             SyncJobResult::DamagedBlockRead(block) => self.backfill.start_repair(effects, block),
         }
     }

@@ -160,5 +160,6 @@ fn prevents_sync(problem: &Problem) -> bool {
                 | Problem::EraNotStarted(_)
                 | Problem::NoMajorityEvidence
                 | Problem::StateHashMismatch
+                | Problem::InvalidHistory(_)
         )
 }

@@ -35,6 +35,7 @@ impl SnapshotRecords {
             Record::SnapshotImport(import) => {
                 self.staged_chunks.clear();
                 self.insert_links(&import.links);
+                (self.epochs).extend(import.iter_epochs().map(|summary| (summary.epoch, summary)));
             }
             _ => {}
         }

@@ -155,6 +155,69 @@ fn check_snapshot_adoption(version: ProtocolVersion) {
     assert_eq!(harness.get_metric("backfill_blocks", None), 0);
 }
 
+fn refuse_bodies(message: Message) -> Option<Message> {
+    match message {
+        Message::Diffusion(DiffusionMessage::Chunks(surge_protocol::ObjectKey::Body(_), _)) => None,
+        other => refuse_bundles(other),
+    }
+}
+
+/// The snapshot's own block is skipped too.
+#[test]
+fn skipped_block_needs_a_valid_certificate() {
+    for (height, signer_count, is_valid) in [(2, 1, false), (3, 1, false), (3, 2, true)] {
+        let mut fixture = Fixture::new();
+        let (network, blocks) = (&fixture.harness.network, &mut fixture.blocks);
+        let (context, mut commit) = (
+            blocks[0].praos.context().clone(),
+            blocks[1].body.commits()[0].clone(),
+        );
+        let subject = VoteSubject::EndorserBlock(commit.announcement.id());
+        commit.certificate =
+            network.create_certificate(&context.committee, subject, 0..signer_count);
+        let content = BlockContent {
+            commits: vec![(
+                commit,
+                EbInput::Validated(blocks[1].endorser_blocks[0].eb.clone()),
+            )],
+            min_slot: blocks[1].slot,
+            ..BlockContent::default()
+        };
+        blocks.truncate(1);
+        while blocks.len() <= SNAPSHOT_HEIGHT {
+            let parent = blocks.last().unwrap();
+            let content = Some(content.clone()).filter(|_| parent.height + 1 == height);
+            let ForgedBlock {
+                header,
+                body,
+                inputs,
+            } = network.forge_block(parent, content.unwrap_or_default());
+            // The quorum that finalizes this chain does not verify the certificate.
+            let anchor = network.create_anchor(&header);
+            let block = adopt_block(&network.config, parent.anchors(), anchor, body, &[Some(1)]);
+            blocks.push(execute_block(&network.config, parent, &block.unwrap(), &inputs).unwrap());
+        }
+        fixture.harness.edit_reply = refuse_bodies;
+        fixture.offer_snapshot();
+        fixture.finalize_height(SNAPSHOT_HEIGHT + 1);
+        let harness = &mut fixture.harness;
+        assert_eq!(harness.view.confirmed.height, SNAPSHOT_HEIGHT as Height);
+
+        harness.edit_reply = Some;
+        harness.run_for_ms(20_000);
+        assert_eq!(
+            harness.disk.history_gap.first_height(),
+            Some(height).filter(|_| !is_valid)
+        );
+        assert_eq!(harness.disk.locations.is_empty(), !is_valid);
+        let problems = harness.readiness.problems();
+        assert_eq!(
+            problems.contains(&Problem::InvalidHistory(height)),
+            !is_valid
+        );
+    }
+}
+
 #[test]
 fn peer_creates_no_snapshot_of_a_block_that_is_too_shallow_for_a_checkpoint() {
     let mut fixture = Fixture::with_chain(ProtocolVersion::LATEST, 2);

@@ -28,13 +28,8 @@ impl BatchBuilder<'_> {
         if let Some(link) = BlockLink::from_block(target) {
             store_block_record(&mut self.batch, tables, &link.into());
         }
-        for block in [&import.base, target] {
-            let contexts = block.anchors().iter().map(|anchor| &anchor.context);
-            for context in (contexts.chain([block.praos.context()]))
-                .dedup_by(|left, right| left.epoch == right.epoch)
-            {
-                self.store_epoch(&(&**context).into());
-            }
+        for summary in import.iter_epochs() {
+            self.store_epoch(&summary);
         }
         let old_height = std::mem::replace(&mut self.writer.confirmed_height, target.height);
         advance_markers(&mut self.batch, tables, Some(old_height), target.height);

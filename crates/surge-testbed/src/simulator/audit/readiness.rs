@@ -49,6 +49,7 @@ fn is_impossible(problem: &Problem) -> bool {
             | Problem::HistoryConflict(..)
             | Problem::HistoryMissing(HistorySource::TrustedCheckpoint, _)
             | Problem::StateHashMismatch
+            | Problem::InvalidHistory(_)
     )
 }
 
