@@ -38,6 +38,9 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | Entry | Decision | Status |
 |---|---|---|
 | [checkpoint-rules](checkpoint-rules.md) | Casper FFG checkpoints confirm blocks, and one certificate is a whole proof. | Current |
+| [cool-down-exemption](cool-down-exemption.md) | Under a gap, the first reversal that a pool sees starts no cool-down. | Current |
+| [fast-confirmation](fast-confirmation.md) | Confirmation in 20 s needs a depth of about 5, at which a fifth of the stake wins forks every few minutes. | Modelled, not built |
+| [proofs](proofs.md) | The state hash commits to a tree of applied transactions, and a client's anchor holds the committee. | Current |
 | [checkpoint-steps](checkpoint-steps.md) | A round of 5 s has two optional steps, so confirmation is fast and still tolerates slow pools. | Current |
 | [clock](clock.md) | The protocol has one monotonic time, which ignores a clock step until peers confirm it. | Current |
 | [named-causes](named-causes.md) | A node's permissions are computed from its list of problems, so each refusal has a cause. | Current |

@@ -2,7 +2,8 @@
 //!
 //! Byzantine pools hold 49% of the stake, and complete each certificate with two of three honest
 //! pools, which they choose. They publish or withhold it, win every fork above the public nominee,
-//! and choose the rounds in which signers crash. The honest pools are connected.
+//! and choose the rounds in which signers crash. The honest pools are connected, but one of them may
+//! receive a timely renewal before the late nomination that the other two renew.
 
 use stateright::{Checker, Model, Property};
 use surge_consensus::{CheckpointLink, FinalityState, Round};
@@ -10,10 +11,11 @@ use surge_ledger::ProtocolVersion;
 
 use crate::{GENESIS_HASH, get_block_hash, list_checkpoints};
 
-/// A reversal takes three rounds, so this permits four.
-const ROUND_COUNT: Round = 12;
+/// A reversal takes three rounds, so this permits five.
+const ROUND_COUNT: Round = 15;
 
-const ONE_REVERSAL: &str = "withheld nominations revert the chain at most once";
+const BOUNDED_REVERSALS: &str =
+    "withheld nominations revert the chain at most max_reversal_count times";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Pool {
@@ -31,9 +33,22 @@ struct State {
     reversal_count: u8,
 }
 
+/// Which reversal starts no cool-down at a pool.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Exemption {
+    /// The rule of plain Praos.
+    None,
+    /// Rejected: the first after a crash in the round of the nomination.
+    FirstCrash,
+    /// Rejected: the first by a late nomination that the pool has signed.
+    FirstSigned,
+    /// The rule of a chain with a gap: the first that the pool sees.
+    FirstObserved,
+}
+
 struct CoolDownModel {
-    /// A rejected rule: a pool skips the cool-down once if it crashed in the round of the nomination.
-    has_crash_exemption: bool,
+    exemption: Exemption,
+    max_reversal_count: u8,
 }
 
 impl State {
@@ -61,12 +76,40 @@ fn changes_nominee(finality: FinalityState, link: &CheckpointLink) -> bool {
 }
 
 impl CoolDownModel {
-    fn revert_pool(&self, pool: &mut Pool, has_crashed: bool) {
-        if self.has_crash_exemption && has_crashed && !pool.has_used_exemption {
-            pool.has_used_exemption = true;
-        } else {
-            pool.is_in_cool_down = true;
+    fn revert_pool(&self, pool: &mut Pool, is_late_signer: bool, has_crashed: bool) {
+        let is_exemptible = match self.exemption {
+            Exemption::None => false,
+            Exemption::FirstCrash => is_late_signer && has_crashed,
+            Exemption::FirstSigned => is_late_signer,
+            Exemption::FirstObserved => true,
+        };
+        pool.is_in_cool_down |= is_late_signer && (pool.has_used_exemption || !is_exemptible);
+        pool.has_used_exemption |= is_exemptible;
+    }
+
+    /// Releases `link`. The pool at `bypassed_index` receives only its renewal, which the others must sign.
+    fn release_link(
+        &self,
+        state: &State,
+        (link, absent_index): (CheckpointLink, usize),
+        crash_mask: usize,
+        bypassed_index: Option<usize>,
+    ) -> Option<State> {
+        let mut successor = state.clone();
+        for (index, pool) in successor.pools.iter_mut().enumerate() {
+            let is_bypassed = bypassed_index == Some(index);
+            self.revert_pool(
+                pool,
+                index != absent_index && !is_bypassed,
+                crash_mask >> index & 1 == 1,
+            );
+            if bypassed_index.is_some() && !is_bypassed && pool.is_in_cool_down {
+                return None;
+            }
         }
+        successor.reversal_count += 1;
+        successor.publish_link(&link);
+        Some(successor)
     }
 }
 
@@ -89,16 +132,12 @@ impl Model for CoolDownModel {
 
     fn actions(&self, state: &State, successors: &mut Vec<State>) {
         let late = (state.withheld.iter()).filter(|(link, _)| state.round > link.target.round + 1);
-        for (link, absent_index) in late {
-            for crashes in [[false, false], [false, true], [true, false], [true, true]] {
-                let mut successor = state.clone();
-                let signers = (0..3).filter(|index| index != absent_index);
-                for (index, has_crashed) in signers.zip(crashes) {
-                    self.revert_pool(&mut successor.pools[index], has_crashed);
-                }
-                successor.reversal_count += 1;
-                successor.publish_link(link);
-                successors.push(successor);
+        for withheld in late {
+            for bypassed_index in [None, Some(0), Some(1), Some(2)] {
+                let releases = (0..8).filter_map(|crash_mask| {
+                    self.release_link(state, *withheld, crash_mask, bypassed_index)
+                });
+                successors.extend(releases);
             }
         }
         if state.round == ROUND_COUNT {
@@ -132,24 +171,37 @@ impl Model for CoolDownModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![Property::<Self>::always(ONE_REVERSAL, |_, state| {
-            state.reversal_count <= 1
-        })]
+        vec![Property::<Self>::always(
+            BOUNDED_REVERSALS,
+            |model, state| state.reversal_count <= model.max_reversal_count,
+        )]
     }
 }
 
 #[test]
-fn cool_down_permits_one_reversal_unless_crashes_are_exempt() {
-    for has_crash_exemption in [false, true] {
-        let checker = CoolDownModel {
-            has_crash_exemption,
-        }
-        .checker()
-        .spawn_dfs()
-        .join();
+fn cool_down_permits_one_reversal_and_two_with_the_exemption() {
+    for (exemption, expected_count) in [
+        (Exemption::None, 1),
+        (Exemption::FirstObserved, 2),
+        (Exemption::FirstCrash, 4),
+        (Exemption::FirstSigned, 4),
+    ] {
+        let is_sufficient = |&max_reversal_count: &u8| {
+            let model = CoolDownModel {
+                exemption,
+                max_reversal_count,
+            };
+            let checker = model.checker().spawn_dfs().join();
+            println!(
+                "{exemption:?} {max_reversal_count}: {} states",
+                checker.unique_state_count()
+            );
+            checker.discovery(BOUNDED_REVERSALS).is_none()
+        };
         assert_eq!(
-            checker.discovery(ONE_REVERSAL).is_some(),
-            has_crash_exemption
+            (0..=5).find(is_sufficient),
+            Some(expected_count),
+            "{exemption:?}"
         );
     }
 }

@@ -3,25 +3,8 @@
 use surge_protocol::{ChainPoint, finality::SigningRecord};
 
 use crate::{
-    confirmation::{certify_link, create_proof},
-    harness::create_status,
-    nomination::{certify_last_vote, vote_for_first_nominee},
-    sync_status::create_confirmed_chain,
+    confirmation::create_proof, harness::create_status, sync_status::create_confirmed_chain,
 };
-
-#[test]
-#[should_panic(expected = "the pool nominates no block")]
-fn pool_that_a_partition_cut_off_from_a_certificate_nominates_again() {
-    let (mut harness, _, link) = vote_for_first_nominee();
-    let fork = harness.create_fork(&harness.network.genesis_block.clone(), 23);
-    harness.announce_tip(&fork[22]);
-    let certificate = certify_link(&harness.network, link, 0..4);
-    harness.send_message(create_status(Some(certificate)));
-    assert!(
-        (0..12).any(|_| certify_last_vote(&mut harness).nominee.is_some()),
-        "the pool nominates no block"
-    );
-}
 
 #[test]
 #[should_panic(expected = "the node reports absence from an outdated chain")]
@@ -46,31 +29,6 @@ fn node_without_disk_and_with_a_late_clock_takes_no_old_certificate_as_evidence(
     assert!(
         !harness.readiness.may_report_absence(),
         "the node reports absence from an outdated chain"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the pool nominates no block")]
-fn pool_that_missed_a_certificate_in_a_crash_nominates_again_after_a_partition() {
-    let (mut harness, blocks, link) = vote_for_first_nominee();
-    // It crashes before the certificate arrives, and restarts on the other side of the partition.
-    let genesis = harness.network.genesis_block.clone();
-    harness.restart_node(true, ChainPoint::from(&*genesis));
-    let fork = harness.create_fork(&genesis, 23);
-    harness.announce_tip(&fork[22]);
-    assert_eq!(harness.get_tip().hash, fork[22].hash);
-
-    harness.send_message(create_status(Some(certify_link(
-        &harness.network,
-        link,
-        0..4,
-    ))));
-    let extension = harness.create_fork(&blocks[21], 30);
-    harness.announce_tip(&extension[29]);
-    assert_eq!(harness.get_tip().hash, extension[29].hash);
-    assert!(
-        (0..12).any(|_| certify_last_vote(&mut harness).nominee.is_some()),
-        "the pool nominates no block"
     );
 }
 

@@ -8,6 +8,17 @@ use crate::{
     harness::{Harness, create_status},
 };
 
+pub const SECURITY_PARAMETER: u64 = 100;
+
+fn create_harness(min_gap_slots: u64) -> Harness {
+    Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.set_min_gap(min_gap_slots);
+        surge_consensus::testing::set_long_intervals(genesis);
+        genesis.consensus.security_parameter = SECURITY_PARAMETER;
+        genesis.consensus.allow_weak_settlement = true;
+    })
+}
+
 /// Completes the certificate of the node's last vote, and returns its vote in the next round.
 pub fn certify_last_vote(harness: &mut Harness) -> CheckpointLink {
     let link = *harness.voted_links.last().unwrap();
@@ -23,11 +34,7 @@ pub fn certify_last_vote(harness: &mut Harness) -> CheckpointLink {
 #[test]
 fn withheld_certificate_reverts_no_chain_that_leads_by_more_than_the_nominee_weight() {
     for (lead, is_reverted) in [(NOMINEE_WEIGHT, true), (NOMINEE_WEIGHT + 1, false)] {
-        let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
-            surge_consensus::testing::set_long_intervals(genesis);
-            genesis.consensus.security_parameter = 100;
-            genesis.consensus.allow_weak_settlement = true;
-        });
+        let mut harness = create_harness(PRAOS_GAP_SLOTS);
         let genesis = harness.get_tip();
         let blocks = harness.create_fork(&genesis, 21);
         harness.announce_tip(&blocks[20]);
@@ -76,12 +83,16 @@ fn withheld_certificate_reverts_no_chain_that_leads_by_more_than_the_nominee_wei
     }
 }
 
+/// Under plain Praos, the first reversal starts a cool-down.
+fn vote_for_first_nominee() -> (Harness, Vec<std::sync::Arc<AppliedBlock>>, CheckpointLink) {
+    vote_for_first_nominee_with_gap(PRAOS_GAP_SLOTS)
+}
+
 /// Returns a node on the first 21 of 22 blocks, and its vote that nominates the first.
-pub fn vote_for_first_nominee() -> (Harness, Vec<std::sync::Arc<AppliedBlock>>, CheckpointLink) {
-    let mut harness = Harness::with_genesis(
-        ChainRule::Pipelined,
-        surge_consensus::testing::set_long_intervals,
-    );
+pub fn vote_for_first_nominee_with_gap(
+    min_gap_slots: u64,
+) -> (Harness, Vec<std::sync::Arc<AppliedBlock>>, CheckpointLink) {
+    let mut harness = create_harness(min_gap_slots);
     let blocks = harness.create_fork(&harness.get_tip(), 22);
     harness.announce_tip(&blocks[20]);
     certify_last_vote(&mut harness);
