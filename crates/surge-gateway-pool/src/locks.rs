@@ -11,12 +11,21 @@ use tokio::{sync::RwLock, task::coop::unconstrained};
 
 use crate::Submission;
 
+const MAX_UNUSED_COUNT: usize = 1_024;
+
 /// Holds locks until it is dropped.
 pub type KeyGuard = Box<dyn Send + Sync>;
 
 /// A fair read-write lock for each key that is in use.
 #[derive(Default)]
-pub struct KeyLocks(Mutex<HashMap<u64, Weak<RwLock<()>>>>);
+pub struct KeyLocks(Mutex<LockTable>);
+
+#[derive(Default)]
+struct LockTable {
+    locks: HashMap<u64, Weak<RwLock<()>>>,
+    /// The number of locks after the last removal of unused ones.
+    used_count: usize,
+}
 
 impl KeyLocks {
     /// Joins the queues of all keys of `submission` before it returns, so locks are granted in the
@@ -24,11 +33,10 @@ impl KeyLocks {
     pub fn acquire_keys(&self, submission: &Submission) -> impl Future<Output = KeyGuard> + use<> {
         let mut modes = BTreeMap::from_iter(submission.read_keys.iter().map(|key| (*key, false)));
         modes.extend(submission.written_keys.iter().map(|key| (*key, true)));
-        let mut locks = self.0.lock();
-        if locks.len() + modes.len() > locks.capacity() {
+        let LockTable { locks, used_count } = &mut *self.0.lock();
+        if locks.len() > 2 * *used_count + MAX_UNUSED_COUNT {
             locks.retain(|_, lock| lock.strong_count() > 0);
-            let used_count = locks.len();
-            locks.reserve(used_count + modes.len().max(1_024));
+            *used_count = locks.len();
         }
         let mut acquisitions = Vec::from_iter(modes.into_iter().map(|(key, is_written)| {
             let slot = locks.entry(key).or_default();
@@ -76,7 +84,7 @@ mod tests {
         for key in 10..5_000 {
             assert!(acquire_keys(&[key], &[]).now_or_never().is_some());
         }
-        assert!(locks.0.lock().len() < 2_500);
+        assert!(locks.0.lock().locks.len() < 2 * MAX_UNUSED_COUNT);
         for waiter in [&mut grandchild, &mut sibling, &mut child] {
             assert!(waiter.now_or_never().is_none());
         }

@@ -3,7 +3,11 @@
 use surge_crypto::codec;
 use surge_protocol::Admission;
 
-use crate::{Reader, error::Result, schema::Prefix};
+use crate::{
+    Reader,
+    error::Result,
+    schema::{MARKER_PREFIX, Prefix},
+};
 
 /// The position of a page. The open admissions come first, so one that closes meanwhile is not missed.
 #[derive(Clone, Debug, Default)]
@@ -28,6 +32,9 @@ impl Reader {
         let (mut admissions, mut byte_count) = (Vec::new(), 0);
         for entry in self.scan_range(keyspace, keys) {
             let (key, value) = entry.into_inner()?;
+            if key.starts_with(&MARKER_PREFIX) {
+                continue;
+            }
             if byte_count >= max_bytes {
                 let start = key[prefix.len()..].to_vec();
                 return Ok((admissions, Some(AdmissionCursor { is_closed, start })));

@@ -379,6 +379,9 @@ impl Mempool {
                 refused_ids.push(id);
             }
             self.local.set_forwarded(&id, true);
+            if can_admit {
+                self.release_replica(&id);
+            }
             // The claim that would deny it is that pool's own, for the bundle that producers skipped.
             if is_from_pool {
                 self.local.record_denial(Timestamp::default(), &id);

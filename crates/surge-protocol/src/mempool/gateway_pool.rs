@@ -153,6 +153,21 @@ impl Mempool {
         }
     }
 
+    /// Queues transaction `id` if only the leader would release it, because a peer, such as that
+    /// leader, relies on this node to do so.
+    pub(super) fn release_replica(&mut self, id: &TransactionId) {
+        if let Some(entry) = self.local.get_entry(id)
+            && self.local.is_standby
+            && entry.is_replicated
+            && entry.stage == Stage::Held
+        {
+            let deadline = self.get_queue_deadline(&entry.transaction);
+            (self.flow).record_admission(entry.rank, entry.transaction.size() as u64);
+            self.local.set_replicated(id, false);
+            self.local.set_stage(id, Stage::Queued, deadline);
+        }
+    }
+
     /// Does what [`Self::admit_transaction`] does, but emits an [`Output::Propose`] instead of admitting.
     pub(super) fn propose_admission(
         &mut self,
@@ -286,7 +301,7 @@ impl Mempool {
             }
             (AdmissionStatus::Expired(_), Some(_)) => {}
             (AdmissionStatus::Pending, Some(stage)) if !stage.is_expired() => {
-                self.local.set_replicated(&id)
+                self.local.set_replicated(&id, true)
             }
             (AdmissionStatus::Pending, stage) if is_current || stage.is_some() => {
                 if let Ok(transaction) = restore_transaction(&admission.bytes) {
@@ -329,7 +344,7 @@ impl Mempool {
         let is_valid = is_current && change.is_validated && self.has_free_inputs(&transaction);
         let stage = batch.map_or(Stage::Suspended(now), Stage::Selected);
         self.track_transaction(effects, transaction.clone(), rank, stage);
-        self.local.set_replicated(&id);
+        self.local.set_replicated(&id, true);
         self.counters.admitted += 1;
         if !change.is_validated {
             self.local.set_verification(&id, Verification::Unverified);

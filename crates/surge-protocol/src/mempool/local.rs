@@ -730,9 +730,9 @@ impl LocalTransactions {
         }
     }
 
-    pub fn set_replicated(&mut self, id: &TransactionId) {
+    pub fn set_replicated(&mut self, id: &TransactionId, is_replicated: bool) {
         if let Some(entry) = self.entries.get_mut(id) {
-            entry.is_replicated = true;
+            entry.is_replicated = is_replicated;
         }
     }
 

@@ -262,7 +262,7 @@ impl Mempool {
         // The record does not tell whether it was released.
         self.local.mark_sent(&admission.id);
         if self.gateway_pool.has_replicated_store {
-            self.local.set_replicated(&admission.id);
+            self.local.set_replicated(&admission.id, true);
         }
     }
 

@@ -6,7 +6,10 @@ use surge_protocol::{
     mempool::{GatewayPoolEvent, PoolChange, TransactionState},
 };
 
-use crate::node::*;
+use crate::{
+    node::*,
+    peers::{create_nodes, run_nodes},
+};
 
 fn send_event(node: &mut TestNode, event: GatewayPoolEvent) {
     (node.mempool).handle_gateway_pool_event(&mut node.effects, event);
@@ -226,4 +229,21 @@ fn a_node_that_joins_a_pool_releases_its_earlier_admissions() {
         node.advance_seconds(10);
         assert_eq!(node.get_sealed_ids().contains(&payment.id()), is_new);
     }
+}
+
+#[test]
+fn a_follower_bundles_what_its_leader_forwards_to_it() {
+    let network = create_network();
+    let mut nodes = create_nodes(&network);
+    for (node, is_leader) in nodes.iter_mut().zip([true, false]) {
+        send_event(node, GatewayPoolEvent::Join { is_new: false });
+        send_event(node, GatewayPoolEvent::SetLeader(is_leader));
+    }
+    nodes[0].load.is_near_origin_limit = true;
+    run_nodes(&mut nodes, 1);
+    let payment = network.create_payment(0);
+    admit_transaction(&mut nodes[..2], &payment);
+    run_nodes(&mut nodes, 1);
+    let sealed_ids = Vec::from_iter(nodes[..2].iter().map(TestNode::get_sealed_ids));
+    assert_eq!(sealed_ids, [vec![], vec![payment.id()]]);
 }
