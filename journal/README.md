@@ -98,6 +98,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [ogmios](ogmios.md) | Ogmios and Kupo are formats over the API's queries. A follower is a cursor, and a block is encoded as its client reads. | Current |
 | [pending-feed](pending-feed.md) | One task compares the pending view with what it has reported, and routes the changes by search term. | Current |
 | [queries](queries.md) | Queries read immutable views, on threads apart from the state machine. | Current |
+| [subscriptions](subscriptions.md) | One router sends each event to the matching WebSockets, and a client that resumes catches up with its cursor. | Current |
 | [retries-and-proxies](retries-and-proxies.md) | A batch is charged once its size is known, and the node itself refuses forwarded requests for its operator routes. | Current |
 | [slow-clients](slow-clients.md) | The API always accepts a connection, and evicts one of the client that has the most. | Current |
 | [wallet-backend](wallet-backend.md) | Past parameters are derived from endorsements, and an SDK pays the price only under a base URL with a limit. | Current |
