@@ -295,6 +295,7 @@ fn diffusion_messages_and_their_objects_match_the_schema() {
             DiffusionMessage::Snapshot(create_snapshot_messages().remove(0)),
             DiffusionMessage::SubscribeToStripes(5),
             DiffusionMessage::SubscribeToOrigins(SubscriptionChange {
+                is_paused: Some(true),
                 removed_origins: vec![OriginHint(0)],
                 added_origins: vec![OriginHint(u16::MAX)],
                 skipped_ids: vec![ShortId(1)],

@@ -93,6 +93,9 @@ pub struct SubscriptionChange {
     /// Bundles that must not be pushed, because the sender requests them elsewhere.
     #[n(2)]
     pub skipped_ids: Vec<ShortId>,
+    /// Set when that changes: whether the receiver must offer all bundles, and keep the subscriptions.
+    #[n(3)]
+    pub is_paused: Option<bool>,
 }
 
 impl crate::VersionedMessage for DiffusionMessage {

@@ -25,8 +25,8 @@ impl Diffusion {
             backfill_bytes_total: self.scheduler.history_bytes,
             /// Chunks of bodies that were restored from an outline and cached bundles
             restored_chunks_total: self.downloader.chunks.restored_chunk_count,
-            /// Times that the node has ended all subscriptions, because it was overloaded or behind
-            subscription_suspensions_total: self.gossip.subscriptions.suspension_count,
+            /// Times that the node has paused pushes, because it was overloaded or behind
+            subscription_pauses_total: self.gossip.subscriptions.pause_count,
             /// Bundles in memory
             cached_bundles: self.downloader.cache.count_bundles() as u64,
             /// Charge for bundles that no EB references

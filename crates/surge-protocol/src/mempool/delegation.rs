@@ -294,7 +294,9 @@ impl Mempool {
     ) -> bool {
         let (id, size) = (transaction.id(), transaction.size() as u64);
         let is_new = self.local.get_entry(&id).is_none();
-        let is_admitted = self.bundler.turn_time.is_some()
+        // One that has missed its turn would be sealed after the sender's timeout, and so twice.
+        let is_admitted = (self.bundler.get_turn_wait(effects.now))
+            .is_some_and(|wait| wait <= MAX_TURN_WAIT)
             && !transaction.has_plutus_scripts()
             && (self.delegator.peers.get_mut(&peer))
                 .is_some_and(|state| state.allowance.try_take(effects.now, size))
@@ -319,8 +321,10 @@ impl Mempool {
             return false;
         };
         // The bundle may be in a backlog that has formed since, to which a copy would only add.
-        let is_extended =
-            !self.is_network_clear() && now < time + self.flow.lane.get_retry_timeout();
+        let is_pushed =
+            (self.delegator.peers.get(&peer)).is_none_or(|state| state.is_regular_origin);
+        let is_extended = !(self.is_network_clear() && is_pushed)
+            && now < time + self.flow.lane.get_retry_timeout();
         if is_extended {
             (self.local).set_stage(id, Stage::Forwarded(peer), now + BUNDLE_TIMEOUT);
         } else {

@@ -216,6 +216,7 @@ fn delegated_and_own_transactions_share_the_bundle_of_the_turn() {
 #[test]
 fn a_pool_refuses_invalid_transactions_and_those_beyond_the_allowance_of_a_peer() {
     let mut node = create_node();
+    advance_steps(&mut node, TURN_STEP_COUNT - 4);
     let orphan = NETWORK.create_child(&NETWORK.create_payment(500));
     delegate_to_node(&mut node, &[orphan]);
     assert_eq!(count_refused(&node), 1);
@@ -226,6 +227,25 @@ fn a_pool_refuses_invalid_transactions_and_those_beyond_the_allowance_of_a_peer(
     let sealed_count = node.get_sealed_ids().len();
     assert!((45..=50).contains(&sealed_count), "{sealed_count}");
     assert_eq!(sealed_count + count_refused(&node), 101);
+}
+
+#[test]
+fn a_pool_refuses_a_transaction_that_has_missed_its_turn() {
+    let mut node = create_node();
+    delegate_to_node(&mut node, &[NETWORK.create_payment(0)]);
+    assert_eq!(count_refused(&node), 1);
+    advance_steps(&mut node, TURN_STEP_COUNT);
+    assert_eq!(node.get_sealed_ids(), []);
+}
+
+#[test]
+fn a_node_that_has_paused_pushes_waits_for_the_bundle_of_its_peer() {
+    let (mut node, payment) = (create_node(), NETWORK.create_payment(0));
+    announce_turn(&mut node, 1, 300);
+    assert_eq!(submit_and_find_peer(&mut node, &payment), Some(1));
+    node.mempool.update_peer_origins(|_| false);
+    node.advance_seconds(3);
+    assert_eq!(node.get_sealed_ids(), []);
 }
 
 #[test]

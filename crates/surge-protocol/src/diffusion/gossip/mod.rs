@@ -81,9 +81,7 @@ impl BundleGossip {
         bundle: &Bundle,
     ) {
         self.publisher.origin = Some(*bundle.origin());
-        if !(self.subscribers).admit_bundle(effects.now, &cache.origins, bundle)
-            || self.subscriptions.is_suspended(effects.now)
-        {
+        if !(self.subscribers).admit_bundle(effects.now, &cache.origins, bundle) {
             self.publisher.push_bundle(effects, mesh, bundle);
             return;
         }
@@ -91,6 +89,10 @@ impl BundleGossip {
         let mut targets = (self.subscribers).push_bundle(effects, mesh, bundle, holders, priority);
         if targets.is_empty() {
             targets = self.publisher.push_bundle(effects, mesh, bundle);
+            // An overloaded node starts no tree, which would cost it one upload per peer.
+            if self.subscriptions.is_paused(effects.now) {
+                return;
+            }
         }
         // The other peers can then subscribe too.
         queue_offers(mesh, bundle, targets);
@@ -109,9 +111,6 @@ impl BundleGossip {
     ) {
         let has_tree = (self.subscribers).admit_bundle(effects.now, &cache.origins, bundle);
         let origin = OriginHint::new(bundle.origin(), cache.origins.salt());
-        if has_tree {
-            (self.subscriptions).record_delivery(effects.now, origin, holders);
-        }
         if !has_tree || source.is_some() {
             (self.subscriptions).set_source(effects, mesh, origin, source.filter(|_| has_tree));
         }
@@ -210,14 +209,15 @@ impl BundleGossip {
 
     /// Requests regular bundles from all peers first. Otherwise a near peer that has only spam left
     /// to offer would take the downlink from the regular bundles of far peers.
+    /// Returns whether those of rank 0 have left spare capacity.
     pub fn request_bundles(
         &self,
         now: Timestamp,
         scheduler: &mut RequestScheduler,
         cache: &BundleCache,
-    ) {
-        if !scheduler.has_capacity(now) {
-            return;
+    ) -> bool {
+        if !scheduler.downlink.has_tokens(now) {
+            return false;
         }
         let mesh = &scheduler.mesh;
         let idle_peers =
@@ -227,9 +227,16 @@ impl BundleGossip {
             .list_candidates(now, &cache.origins, idle_peers.collect(), |id| {
                 scheduler.is_requested(RequestKey::Bundle(id))
             });
-        for candidates in &lists {
+        let first_count =
+            lists.partition_point(|list| cache.origins.get_rank(list[0].0) == Some(0));
+        for candidates in &lists[..first_count] {
             request_candidates(now, scheduler, candidates);
         }
+        let has_spare_capacity = scheduler.downlink.has_tokens(now);
+        for candidates in &lists[first_count..] {
+            request_candidates(now, scheduler, candidates);
+        }
+        has_spare_capacity
     }
 
     /// Refuses pushes if `downlink` cannot carry the bundle that has just been pushed.
@@ -252,6 +259,7 @@ impl BundleGossip {
 
     /// Sends the coalesced requests, and the offers that are due.
     pub fn send_inventories(&mut self, effects: &mut Effects, mesh: &mut Mesh) {
+        self.subscriptions.announce_pause(effects.now);
         for index in mesh.members().iter() {
             let peer = &mesh[index];
             let are_offers_due = (!peer.unsent_offers.is_empty()

@@ -39,6 +39,7 @@ struct Subscriber {
     /// With the peer's salt.
     origins: BTreeSet<OriginHint>,
     skipped_ids: VecDeque<ShortId>,
+    is_paused: bool,
     allowance: TokenBucket,
 }
 
@@ -65,8 +66,10 @@ impl Subscribers {
         let subscriber = self.peers.entry(peer).or_insert_with(|| Subscriber {
             origins: BTreeSet::new(),
             skipped_ids: VecDeque::new(),
+            is_paused: false,
             allowance: create_allowance(self.link_bytes_per_s, SUBSCRIBER_LIMITS),
         });
+        subscriber.is_paused = change.is_paused.unwrap_or(subscriber.is_paused);
         for origin in &change.removed_origins {
             subscriber.origins.remove(origin);
         }
@@ -113,7 +116,10 @@ impl Subscribers {
         for (&index, subscriber) in &mut self.peers {
             let is_subscribed =
                 |salt| (subscriber.origins).contains(&OriginHint::new(bundle.origin(), salt));
-            if holders.contains(index) || !mesh[index].salt.is_some_and(is_subscribed) {
+            if holders.contains(index)
+                || subscriber.is_paused
+                || !mesh[index].salt.is_some_and(is_subscribed)
+            {
                 continue;
             }
             // The node's own bundles overtake the unreferenced ones that it relays.

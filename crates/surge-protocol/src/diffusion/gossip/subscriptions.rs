@@ -3,6 +3,9 @@
 //! The sources of all nodes form one tree per origin, in which a hop takes half a round trip instead of
 //! one and a half. The offers of the other peers repair that tree, and shorten its paths. A source
 //! changes only when a valid bundle arrives, so false offers cannot remove one.
+//!
+//! Pushes precede all requests on the downlink. A node that must order its downloads therefore *pauses*
+//! them, and keeps its sources, because trees need several bundles of each origin to form.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -22,15 +25,6 @@ const MIN_SOURCE_GAIN: Duration = Duration::from_millis(40);
 const SWITCH_DIVISOR: u32 = 4;
 /// Most offers of one peer that wait for a push. Further ones are dropped.
 const MAX_DEFERRED_OFFER_COUNT: usize = 1_024;
-/// Time after an overload until the node subscribes again.
-const SUSPENSION_DURATION: Duration = Duration::from_secs(2);
-/// A late push can cross the request that replaces it. So a node with a backlog also suspends its subscriptions, for
-/// this long, if sources have missed more than this fraction of about this many recent bundles.
-const MISS_SUSPENSION_DURATION: Duration = Duration::from_secs(5);
-const MAX_MISS_FRACTION: f64 = 0.125;
-const MISS_WINDOW_BUNDLE_COUNT: f64 = 128.0;
-/// With fewer sources, one faulty origin could reach that fraction.
-const MIN_MISS_SOURCE_COUNT: usize = 16;
 
 /// An offered bundle that the source of its origin is expected to push.
 #[derive(Debug)]
@@ -45,13 +39,11 @@ pub(in crate::diffusion) struct Subscriptions {
     awaited: BTreeMap<ShortId, AwaitedBundle>,
     deferred_counts: [usize; MAX_PEERS],
     unsent_changes: BTreeMap<PeerIndex, SubscriptionChange>,
-    suspended_until: Timestamp,
-    miss_fraction: f64,
-    /// Whether downloads wait for the link. Otherwise a miss costs little, and is common while trees form.
-    pub has_backlog: bool,
+    paused_until: Timestamp,
+    /// The peers that were last told to pause.
+    paused_peers: PeerSet,
     pub late_push_count: u64,
-    /// Times that the node has removed all its sources.
-    pub suspension_count: u64,
+    pub pause_count: u64,
 }
 
 impl Subscriptions {
@@ -61,11 +53,10 @@ impl Subscriptions {
             awaited: BTreeMap::new(),
             deferred_counts: [0; MAX_PEERS],
             unsent_changes: BTreeMap::new(),
-            suspended_until: Timestamp::default(),
-            miss_fraction: 0.0,
-            has_backlog: false,
+            paused_until: Timestamp::default(),
+            paused_peers: PeerSet::default(),
             late_push_count: 0,
-            suspension_count: 0,
+            pause_count: 0,
         }
     }
 
@@ -73,8 +64,8 @@ impl Subscriptions {
         self.sources.len()
     }
 
-    pub fn is_suspended(&self, now: Timestamp) -> bool {
-        now < self.suspended_until
+    pub fn is_paused(&self, now: Timestamp) -> bool {
+        now < self.paused_until
     }
 
     pub fn get_source(&self, origin: OriginHint) -> Option<PeerIndex> {
@@ -84,7 +75,7 @@ impl Subscriptions {
     /// Keeps `offer` until its bundle is pushed or late. Returns false if no push is expected.
     pub fn defer_offer(&mut self, now: Timestamp, peer: PeerIndex, offer: BundleOffer) -> bool {
         let source = self.get_source(offer.origin());
-        if source.is_none() && !self.awaited.contains_key(&offer.id()) {
+        if (source.is_none() || self.is_paused(now)) && !self.awaited.contains_key(&offer.id()) {
             return false;
         }
         if self.deferred_counts[peer] < MAX_DEFERRED_OFFER_COUNT {
@@ -157,23 +148,8 @@ impl Subscriptions {
         )
     }
 
-    /// Records that a new bundle of `origin` has arrived, which `holders` had offered or sent.
-    pub fn record_delivery(&mut self, now: Timestamp, origin: OriginHint, holders: PeerSet) {
-        let Some(source) = self.get_source(origin) else {
-            return;
-        };
-        let sample = f64::from(!holders.contains(source));
-        self.miss_fraction += (sample - self.miss_fraction) / MISS_WINDOW_BUNDLE_COUNT;
-        if self.has_backlog
-            && self.miss_fraction > MAX_MISS_FRACTION
-            && self.sources.len() >= MIN_MISS_SOURCE_COUNT
-        {
-            self.suspend_pushes(now);
-            self.suspended_until = now + MISS_SUSPENSION_DURATION;
-        }
-    }
-
     /// Makes `peer` the source of `origin`. It has none if `peer` is `None` or cannot push.
+    /// Requests during a pause say nothing about the trees, so a source is then only removed.
     pub fn set_source(
         &mut self,
         effects: &Effects,
@@ -181,10 +157,10 @@ impl Subscriptions {
         origin: OriginHint,
         peer: Option<PeerIndex>,
     ) {
-        let peer = peer.filter(|&peer| {
-            !self.is_suspended(effects.now)
-                && effects.get_peer_version(mesh[peer].id) >= WireVersion::V6
-        });
+        if peer.is_some() && self.is_paused(effects.now) {
+            return;
+        }
+        let peer = peer.filter(|&peer| effects.get_peer_version(mesh[peer].id) >= WireVersion::V6);
         let previous = match peer {
             Some(peer) => self.sources.insert(origin, peer),
             None => self.sources.remove(&origin),
@@ -200,19 +176,33 @@ impl Subscriptions {
         }
     }
 
-    /// Removes all sources for [`SUSPENSION_DURATION`], so that the node paces and orders its downloads.
-    pub fn suspend_pushes(&mut self, now: Timestamp) {
-        self.suspension_count += u64::from(!self.sources.is_empty());
-        self.suspended_until = self.suspended_until.max(now + SUSPENSION_DURATION);
-        self.miss_fraction = 0.0;
-        for (origin, peer) in mem::take(&mut self.sources) {
-            self.queue_removal(peer, origin);
+    /// Makes the sources offer their bundles for at least `duration`.
+    pub fn pause_pushes(&mut self, now: Timestamp, duration: Duration) {
+        self.pause_count += u64::from(!self.is_paused(now) && !self.sources.is_empty());
+        self.paused_until = self.paused_until.max(now + duration);
+    }
+
+    /// Queues the start of a pause for the sources, or its end for the peers that were told of it.
+    pub fn announce_pause(&mut self, now: Timestamp) {
+        let is_paused = self.is_paused(now);
+        if is_paused != self.paused_peers.is_empty() {
+            return;
+        }
+        let sources = self
+            .sources
+            .values()
+            .copied()
+            .filter(|_| is_paused)
+            .collect();
+        for peer in (mem::replace(&mut self.paused_peers, sources) | sources).iter() {
+            self.unsent_changes.entry(peer).or_default().is_paused = Some(is_paused);
         }
     }
 
     pub fn remove_peer(&mut self, peer: PeerIndex) {
         self.sources.retain(|_, source| *source != peer);
         self.unsent_changes.remove(&peer);
+        self.paused_peers.remove(peer);
         self.deferred_counts[peer] = 0;
         for awaited in self.awaited.values_mut() {
             awaited.offers.retain(|(holder, ..)| *holder != peer);
@@ -222,7 +212,7 @@ impl Subscriptions {
     /// Returns whether `peer` must be sent a change at once, because it could push a duplicate.
     pub fn has_urgent_change(&self, peer: PeerIndex) -> bool {
         (self.unsent_changes.get(&peer))
-            .is_some_and(|change| !change.skipped_ids.is_empty() || self.sources.is_empty())
+            .is_some_and(|change| !change.skipped_ids.is_empty() || change.is_paused.is_some())
     }
 
     pub fn has_change(&self, peer: PeerIndex) -> bool {
@@ -237,29 +227,5 @@ impl Subscriptions {
         let change = self.unsent_changes.entry(peer).or_default();
         change.added_origins.retain(|&added| added != origin);
         change.removed_origins.push(origin);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use surge_crypto::ed25519::PublicKey;
-
-    use super::*;
-
-    #[test]
-    fn a_node_with_a_backlog_ends_its_subscriptions_if_its_sources_miss_many_bundles() {
-        let origins =
-            Vec::from_iter((0..24).map(|byte| OriginHint::new(&PublicKey([byte; 32]), 0)));
-        let source_counts = [0, 1].map(|holder| {
-            let mut subscriptions = Subscriptions::new();
-            subscriptions.sources = origins.iter().map(|origin| (*origin, 0)).collect();
-            subscriptions.has_backlog = true;
-            for origin in &origins {
-                let holders = PeerSet::from_iter([holder]);
-                subscriptions.record_delivery(Timestamp::default(), *origin, holders);
-            }
-            subscriptions.count_sources()
-        });
-        assert_eq!(source_counts, [origins.len(), 0]);
     }
 }

@@ -2,7 +2,10 @@
 
 use surge_consensus::BundleHash;
 
-use super::{network::Network, withhold_data};
+use super::{
+    network::{LINK_BYTES_PER_S, Network},
+    withhold_data,
+};
 use crate::{
     PeerId, Problem, Readiness, TICK_INTERVAL, WireVersion,
     diffusion::{BundleOffer, DiffusionMessage},
@@ -171,6 +174,30 @@ fn a_node_that_catches_up_is_pushed_nothing() {
     measure_diffusion_ms(&mut network, 4);
     let gossip = &network.nodes[3].diffusion.gossip;
     assert_eq!(gossip.subscribers.pushed_bundle_count, 0);
+}
+
+#[test]
+fn a_saturated_downlink_pauses_pushes_and_keeps_the_tree() {
+    let mut network = create_line();
+    let count_pushes =
+        |network: &Network| (network.nodes[3].diffusion.gossip.subscribers).pushed_bundle_count;
+    let node = &mut network.nodes[4];
+    (node.diffusion.scheduler.downlink).take(node.effects.now, LINK_BYTES_PER_S);
+    network.run_for_ms(500);
+    measure_diffusion_ms(&mut network, 4);
+    assert_eq!(count_pushes(&network), 0);
+    assert_eq!(measure_diffusion_ms(&mut network, 4), 5 * 25);
+    assert_eq!(count_pushes(&network), 1);
+}
+
+#[test]
+fn an_origin_that_has_paused_pushes_still_serves_its_subscribers() {
+    let mut network = create_line();
+    network.nodes[0].effects.readiness = Readiness::new([Problem::CatchingUp]);
+    network.run_for_ms(200);
+    measure_diffusion_ms(&mut network, 4);
+    let gossip = &network.nodes[0].diffusion.gossip;
+    assert_eq!(gossip.subscribers.pushed_bundle_count, 1);
 }
 
 #[test]
