@@ -18,6 +18,7 @@ from devnet import NO_RESPONSE, Body, Faucet, Node, Output, Payment, parse_outpu
 
 UNAVAILABLE_CODES = (NO_RESPONSE, 425, 503)
 MAX_TRANSACTION_BYTES = 16_385
+MAX_EVIDENCE_LENGTH = 900
 get_hashes = itemgetter("hash", "state_hash")
 
 
@@ -80,7 +81,7 @@ class History:
             with self.lock:
                 self.violation_counts[self.phase, claim] += 1
                 if self.violation_counts[self.phase, claim] == 1:
-                    print(f"  BROKEN: {claim}: {str(evidence)[:300]}", flush=True)
+                    print(f"  BROKEN: {claim}: {str(evidence)[:MAX_EVIDENCE_LENGTH]}", flush=True)
 
 
 class Client:

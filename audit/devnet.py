@@ -23,7 +23,7 @@ FEE = 250_000
 MAX_METADATA_STRING_BYTES = 64
 RECIPIENT_LOVELACE = 1_000_000
 
-Body = bytes | dict[str, list[str]] | None
+Body = bytes | dict[str, Any] | None
 
 
 def hash_cbor(value: object) -> bytes:
@@ -59,6 +59,10 @@ class Node:
 
     def send_request(self, path: str, body: Body = None) -> tuple[int, Any]:
         """Return the status code and the body, decoded if it is JSON, or `NO_RESPONSE`."""
+        return self.get_response(path, body)[:2]
+
+    def get_response(self, path: str, body: Body = None) -> tuple[int, Any, dict[str, str]]:
+        """Like `send_request`, with the response's headers."""
         headers = {"Content-Type": "application/cbor"}
         if isinstance(body, dict):
             body, headers = json.dumps(body).encode(), {"Content-Type": "application/json"}
@@ -67,9 +71,10 @@ class Node:
                 connection.request("POST" if body else "GET", path, body, headers)
                 response = connection.getresponse()
                 is_json = response.headers.get_content_type() == "application/json"
-                return response.status, json.load(response) if is_json else response.read()
+                content = json.load(response) if is_json else response.read()
+                return response.status, content, dict(response.headers)
         except (OSError, http.client.HTTPException):
-            return NO_RESPONSE, None
+            return NO_RESPONSE, None, {}
 
     def send_signal(self, number: signal.Signals) -> None:
         with suppress(ProcessLookupError):

@@ -5,7 +5,7 @@ import os
 import random
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 from devnet import FEE, wait_until
 from mixed_load import Trader
@@ -13,6 +13,7 @@ from phases import CONVERGENCE_TIMEOUT_S, POOL_COUNT, flip_bits
 from snapshot_phases import SnapshotAudit
 
 FAULT_DURATION_S = 40
+RANDOM_FAULTS_DURATION_S = 240
 # Eight traders then offer about three times the capacity of a slow link.
 FEE_WAR_BATCH_SIZE = 12
 FEE_WAR_PADDING_BYTES = 4_000
@@ -56,6 +57,23 @@ class MixedAudit(SnapshotAudit):
             time.sleep(FAULT_DURATION_S)
             self.check_cause(4, "no_majority_evidence")
             self.check_cause(0, "no_quorum")
+
+    def run_random_faults(self) -> None:
+        """Overlap a partition, a pause, a crash and a lost disk, each on random nodes."""
+        deadline = time.monotonic() + RANDOM_FAULTS_DURATION_S
+        while time.monotonic() < deadline:
+            faults = [self.partition_nodes, self.pause_nodes, self.stop_nodes]
+            with ExitStack() as active_faults:
+                for start_fault in random.sample(faults, random.randint(1, len(faults))):
+                    indexes = random.sample(range(POOL_COUNT), random.choice([1, 1, 2, 2, 3, 4]))
+                    print(f"  {time.time():.1f} {start_fault.__name__} {indexes}", flush=True)
+                    active_faults.enter_context(start_fault(*indexes))
+                    time.sleep(random.choice([0.3, 2, 6, 18]))
+            if random.random() < 0.3:
+                index = random.randrange(POOL_COUNT)
+                print(f"  {time.time():.1f} wipe_disks [{index}]", flush=True)
+                self.wipe_disks(index)
+            time.sleep(random.choice([0.3, 3, 10]))
 
     def run_cpu_shortage(self) -> None:
         """Limit three pools, and then all, to a twentieth of one core each."""

@@ -15,9 +15,11 @@ from devnet import Faucet, Node, wait_until
 from lane_phases import LaneAudit
 from mixed_load import send_mixed_load
 from mixed_phases import MixedAudit
+from observers import observe_wallets
 from phases import CONFIRMATION_DEPTH, CONVERGENCE_TIMEOUT_S, POOL_COUNT, Audit
 from record import Record
 from snapshot_phases import SnapshotAudit
+from wallet_record import WalletRecord
 
 # With this padding, the clients' payments fill up to a sixth of such a link.
 SLOW_LINK_MBIT_S = 2
@@ -37,7 +39,8 @@ def start_devnet(
     manifest_file = directory / "devnet.json"
     manifest_file.unlink(missing_ok=True)
     command = [str(binary), "devnet", f"--dir={directory}", f"--nodes={pool_count}"]
-    command += [f"--confirmation-depth={CONFIRMATION_DEPTH}", "--rtt-ms=50", *options]
+    defaults = [f"--confirmation-depth={CONFIRMATION_DEPTH}", "--rtt-ms=50"]
+    command += {option.partition("=")[0]: option for option in [*defaults, *options]}.values()
     with ExitStack() as cleanup:
         log = cleanup.enter_context(directory.with_suffix(".log").open("w"))
         devnet = cleanup.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
@@ -64,7 +67,7 @@ def start_audit(
     history, stop = History(directory / "history.jsonl.gz"), threading.Event()
     options = list(devnet_options)
     if has_slow_links:
-        options += ["--link-mbit-s", str(SLOW_LINK_MBIT_S)]
+        options += [f"--link-mbit-s={SLOW_LINK_MBIT_S}"]
     if create_devnet:
         create_devnet(binary, directory / "devnet", options)
     with (
@@ -82,11 +85,14 @@ def start_audit(
         if has_mixed_load:
             load = send_mixed_load(history, nodes, faucet, audit.funds.pop())
             audit.traders = cleanup.enter_context(load)
+            cleanup.enter_context(observe_wallets(history, audit.traders))
         audit.check_confirmation()
         yield audit
         cleanup.close()
         if has_mixed_load:
-            Record(history, nodes, directory).check_promises()
+            record = Record(history, nodes, directory)
+            record.check_promises()
+            WalletRecord(record).check_observations()
         print(f"Confirmed payments: {sum(client.confirmed_count for client in audit.clients)}")
 
 
@@ -116,6 +122,13 @@ def main() -> int:
         action="store_true",
         help=f"add conflicts, scripts and short TTLs to --slow-links, as {mixed_phases} require",
     )
+    parser.add_argument(
+        "--devnet-option",
+        action="append",
+        default=[],
+        metavar="NAME=VALUE",
+        help="an option of `surge devnet`, such as min-gap-slots=8",
+    )
     arguments = parser.parse_args()
     has_mixed_load = arguments.mixed_load
     has_slow_links = arguments.slow_links or has_mixed_load
@@ -127,6 +140,7 @@ def main() -> int:
         parser.error(f"the phases {mixed_phases} require --mixed-load")
     # A pruned node keeps the bodies of two epochs.
     options = [f"--epoch-length-slots={PRUNING_EPOCH_LENGTH_SLOTS}"] if "pruning" in phases else []
+    options += [f"--{option}" for option in arguments.devnet_option]
     binary, directory = arguments.binary.resolve(), arguments.output_directory
     with start_audit(binary, directory, has_slow_links, options, has_mixed_load) as audit:
         for phase in phases:
