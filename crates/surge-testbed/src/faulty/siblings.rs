@@ -153,8 +153,8 @@ impl Siblings {
 
     fn use_election(&mut self, context: &mut Context) -> Option<()> {
         // Otherwise a header needs the state of its parent, and a void body is invalid.
-        let parameters = &context.view.as_ref()?.tip().praos.context().parameters;
-        if !context.config.is_execution_deferred(parameters) {
+        let (config, praos) = (&context.config, &context.view.as_ref()?.tip().praos);
+        if !config.is_execution_deferred(&praos.context().parameters) {
             return None;
         }
         let (tip, timing) = (self.tip.clone()?, context.get_timing());
@@ -168,9 +168,11 @@ impl Siblings {
                 tip.height,
             ),
         };
-        self.elections = self
-            .elections
-            .split_off(&(parent_slot + timing.min_gap_slots));
+        // The gap is that of the election's epoch, which can differ from the tip's.
+        self.elections.retain(|&slot, _| {
+            let timing = config.get_timing(praos.get_parameters(config, slot));
+            slot >= parent_slot + timing.min_gap_slots
+        });
         let slot = self.select_election(context, &timing, &tip)?;
         let proof = self.elections.remove(&slot)?;
         // Without an `eb_tip`, a winner also ends the votes on every pending EB.
