@@ -322,17 +322,21 @@ impl SnapshotSync {
         diffusion: &Diffusion,
         headers: Vec<Header>,
     ) -> Plan {
-        let bodies = headers
-            .iter()
-            .filter_map(|header| diffusion.get_body(&header.hash()));
-        let (body_count, referenced_bytes) = bodies.fold((0, 0), |(count, bytes), body| {
-            (count + 1, bytes + sum_referenced_bytes(&body))
-        });
+        let (mut referenced_bytes, mut missing_count, mut missing_bytes) = (0, 0, 0);
+        for header in &headers {
+            match diffusion.get_body(&header.hash()) {
+                Some(body) => referenced_bytes += sum_referenced_bytes(&body),
+                None => {
+                    missing_count += 1;
+                    missing_bytes += u64::from(header.body_bytes);
+                }
+            }
+        }
         let heights =
             chain.view().tip().height + 1..=self.get_max_target_height(effects.now, finality);
         let points = headers.iter().rev().map(ChainPoint::from);
         let targets = points.filter(|target| heights.contains(&target.height));
-        let unknown_bytes = (headers.len() as u64 - body_count)
+        let unknown_bytes = missing_count
             * chain
                 .view()
                 .tip()
@@ -341,7 +345,8 @@ impl SnapshotSync {
                 .parameters
                 .max_commit_bytes;
         Plan {
-            replay_time: diffusion.estimate_write_set_time(referenced_bytes),
+            replay_time: effects.limits.base.compute_transfer_time(missing_bytes)
+                + diffusion.estimate_write_set_time(referenced_bytes),
             max_output_bytes: (referenced_bytes + unknown_bytes) / 2,
             targets: targets
                 .take(effects.limits.sync.snapshot_candidate_count)

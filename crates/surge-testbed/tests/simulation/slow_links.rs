@@ -55,6 +55,21 @@ pub fn describe_slow_links(link_mbit_s: u32, network_keys: &str, phase_keys: &st
     )
 }
 
+/// The missed bodies take over a minute of the link, and the missed write sets almost nothing.
+#[test]
+fn pool_converges_after_an_outage_in_which_ranking_blocks_carried_the_load() {
+    let text = describe_slow_links(
+        1,
+        "node_count = 5",
+        "duration_s = 700, tx_per_s = 3, size_bytes = 5000, entry_nodes = [0]",
+    ) + &describe_fault("kill", 4..5, 20..600);
+    let text = text.replace("max_body_bytes = 17000", "max_body_bytes = 65000");
+    for (violations, report) in iter_runs(&text, 1, |_| {}) {
+        assert!(violations.is_empty(), "{violations:?}");
+        assert!(report.chain.max_convergence_s.unwrap() <= 60.0);
+    }
+}
+
 #[test]
 fn paused_pool_converges_although_the_surge_enters_at_all_its_peers() {
     let text = describe_slow_links(
