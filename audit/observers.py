@@ -26,6 +26,8 @@ RECONNECT_INTERVAL_S = 0.3
 MAX_SESSION_S = 6
 INTERSECTION_POINT_COUNT = 200
 PAGE_SIZE = 60
+SUBSCRIPTION_CHANGE_PROBABILITY = 0.05
+SUBSCRIBER_COUNT = 2
 UNAVAILABLE_ERROR_CODE = -32000
 EXPIRED_STATE_ERROR_CODES = (2000, 2003)
 
@@ -61,8 +63,8 @@ def report_errors(history: History, node: Node, *allowed_codes: int) -> Iterator
         history.check_claim(holds, "Ogmios answers a valid request", (node.index, error))
 
 
-def open_socket(node: Node) -> ClientConnection:
-    return connect(f"ws://{node.address}/", proxy=None, max_size=None, close_timeout=0.1)
+def open_socket(node: Node, path: str = "/") -> ClientConnection:
+    return connect(f"ws://{node.address}{path}", proxy=None, max_size=None, close_timeout=0.1)
 
 
 def format_reference(entry: dict[str, Any]) -> str:
@@ -135,6 +137,37 @@ def follow_feed(
                     history.write_event(node, name, event | {"address": address})
                 if time.monotonic() > deadline:
                     break
+
+
+def follow_subscription(
+    history: History, nodes: list[Node], addresses: list[str], stop: threading.Event
+) -> None:
+    """Keep the first address, add and remove the second, and resume on a random node."""
+    subscribed, resumption = addresses[:1], dict[str, str]()
+    while not stop.wait(RECONNECT_INTERVAL_S):
+        node, deadline = random.choice(nodes), time.monotonic() + MAX_SESSION_S
+        with report_errors(history, node), open_socket(node, "/v1/subscriptions") as socket:
+            socket.send(json.dumps({"type": "subscribe", "addresses": subscribed} | resumption))
+            # The addresses after the reply to the outstanding request.
+            requested: list[str] | None = subscribed
+            while time.monotonic() < deadline:
+                message = json.loads(socket.recv(timeout=MAX_SESSION_S))
+                if message["type"] == "error":
+                    holds = message["status_code"] in (*UNAVAILABLE_CODES, *[410] * node.is_pruned)
+                    history.check_claim(holds, "a subscription resumes", (node.index, message))
+                    break
+                if requested and message["type"] in ("subscribed", "unsubscribed"):
+                    subscribed, requested = requested, None
+                if "position" in message:
+                    resumption["position"] = message["position"]
+                ids = [each["id"] for each in message.pop("transactions", [])]
+                content = message | {"ids": ids, "addresses": subscribed}
+                history.write_event(node, "subscription", content)
+                if not requested and random.random() < SUBSCRIPTION_CHANGE_PROBABILITY:
+                    is_addition = subscribed != addresses
+                    requested = addresses if is_addition else addresses[:1]
+                    request = {"type": "subscribe" if is_addition else "unsubscribe"}
+                    socket.send(json.dumps(request | {"addresses": addresses[1:]}))
 
 
 class Observer:
@@ -265,6 +298,9 @@ def observe_wallets(history: History, traders: list[Trader]) -> Iterator[None]:
         for is_confirmed in (False, True):
             arguments = (history, nodes, traders[is_confirmed].address, is_confirmed, stop)
             futures.append(executor.submit(follow_feed, *arguments))
+        for index in range(SUBSCRIBER_COUNT):
+            addresses = [traders[index].address, traders[-1 - index].address]
+            futures.append(executor.submit(follow_subscription, history, nodes, addresses, stop))
         for future in futures:
             cleanup.callback(future.result)
         cleanup.callback(stop.set)

@@ -8,7 +8,7 @@ from functools import cached_property
 from typing import Any
 
 from observers import PAGE_SIZE
-from record import MAX_ABSENCE_AGE_S, Record
+from record import INVALID_KINDS, MAX_ABSENCE_AGE_S, Record
 
 
 @dataclass(frozen=True)
@@ -63,6 +63,10 @@ class Block:
                 history.append([transaction["id"], self.height, index])
         return Wallet(outputs, history)
 
+    def collect_rows(self, addresses: list[str]) -> set[tuple[str, int]]:
+        """Return the id and the height of each transaction in the histories of `addresses`."""
+        return {(row[0], row[1]) for each in addresses for row in self.get_wallet(each).history}
+
     def list_spenders(self, transaction_id: str) -> list[list[Any]]:
         """Return each output index of the transaction, with the id of its spender or `None`."""
         spenders: dict[str, str] = {}
@@ -100,6 +104,7 @@ class WalletRecord:
         self.record, self.check_claim = record, record.check_claim
         self.blocks: dict[str, Block] = {}
         self.entries: dict[str, list[tuple[int, float, Any]]] = defaultdict(list)
+        self.subscriptions: dict[str, list[tuple[int, float, Any]]] = defaultdict(list)
         # When a node first reported each confirmed block, by hash.
         self.confirmation_times: dict[str, float] = {}
         for sent_s, received_s, index, path, _, code, content in record.read_entries():
@@ -110,6 +115,8 @@ class WalletRecord:
             elif path == "/v1/transactions/status" and code == 200:
                 reports = [each for each in content if "block_hash" in each]
                 self.entries["inclusion"] += [(index, sent_s, each) for each in reports]
+            elif path == "subscription":
+                self.subscriptions[content["addresses"][0]].append((index, received_s, content))
             elif path in ("observation", "ogmios_rollback", "feed", "confirmed_feed"):
                 self.entries[path].append((index, received_s, content))
         confirmed = [self.blocks[each] for each in self.confirmation_times if each in self.blocks]
@@ -143,6 +150,9 @@ class WalletRecord:
         print(f"Checked observations: {dict(counts)}")
         for name in ("feed", "confirmed_feed"):
             self.check_feed(name)
+        for address, messages in self.subscriptions.items():
+            self.check_inclusions(messages)
+            self.check_confirmations(address, messages)
 
     def check_blocks(self) -> None:
         expected: dict[str, dict[int, str]] = defaultdict(dict)
@@ -205,3 +215,50 @@ class WalletRecord:
         holds = [row for row in rows if row[1] <= height] == [row[:2] for row in history]
         self.check_claim(holds, "a feed has each transaction once", (name, height))
         print(f"Checked {name}: {len(history)} transactions up to height {height}")
+
+    def check_inclusions(self, messages: list[tuple[int, float, Any]]) -> None:
+        """A subscriber that starts from a snapshot must have the history of each named block."""
+        rows: set[tuple[str, int]] | None = None
+        addresses: list[str] = []
+        for index, time_s, message in messages:
+            kind, evidence = message["type"], (index, time_s, message)
+            if kind == "pending":
+                holds = not any(
+                    self.record.transactions[each]["kind"] in INVALID_KINDS
+                    for each in message["ids"]
+                )
+                self.check_claim(holds, "a subscription reports only valid transactions", evidence)
+            if kind in ("pending", "expired", "confirmed"):
+                continue
+            block = self.blocks.get(message["hash"])
+            if block and rows is not None:
+                if kind == "rolled_back":
+                    rows = {row for row in rows if row[1] <= block.height}
+                elif kind == "included":
+                    new_rows = {(each, block.height) for each in message["ids"]}
+                    self.check_claim(not rows & new_rows, "an inclusion comes once", evidence)
+                    rows |= new_rows
+                difference = rows ^ block.collect_rows(addresses)
+                claim = "a subscriber has the history of the named block"
+                self.check_claim(not difference, claim, (evidence, difference))
+            addresses = message["addresses"]
+            rows = block.collect_rows(addresses) if block else None
+        print(f"Checked messages: {dict(Counter(each[2]['type'] for each in messages))}")
+
+    def check_confirmations(self, address: str, messages: list[tuple[int, float, Any]]) -> None:
+        """Each transaction of `address` is confirmed once, in its final block, and not undone."""
+        rows: Counter[tuple[str, int]] = Counter()
+        heights = [0]
+        for index, time_s, message in messages:
+            height, evidence = message.get("height"), (index, time_s, message)
+            if message["type"] == "rolled_back":
+                self.check_claim(height >= heights[-1], "a feed undoes no confirmation", evidence)
+            elif message["type"] == "confirmed" and height <= len(self.chain):
+                block = self.chain[height - 1]
+                holds = block.hash == message["hash"] and set(message["ids"]) <= set(block.ids)
+                self.check_claim(holds, "a subscription confirms the final block", evidence)
+                rows.update((each, height) for each in message["ids"])
+                heights.append(height)
+        expected = self.chain[heights[-1] - 1].collect_rows([address])
+        wrong_rows = {row: rows[row] for row in expected if row[1] >= heights[1] and rows[row] != 1}
+        self.check_claim(not wrong_rows, "a subscription confirms each once", wrong_rows)
