@@ -17,6 +17,7 @@ from urllib.request import ProxyHandler, Request, build_opener
 from clients import UNAVAILABLE_CODES, History
 from devnet import Body, Node
 from mixed_load import KNOWN_STATUSES, RECENT_TRANSACTION_COUNT, Trader
+from proofs import verify_proof
 from websockets.exceptions import WebSocketException
 from websockets.sync.client import ClientConnection, connect
 
@@ -269,6 +270,16 @@ class Observer:
         rows = self.get_answer(path)[0]
         value = [[each["tx_hash"], each["block_height"], each["tx_index"]] for each in rows]
         self.record_view("history", value)
+
+    def probe_proof(self) -> None:
+        transaction_id = random.choice(self.trader.sent[-RECENT_TRANSACTION_COUNT:]).id
+        code, proof = self.node.send_request(f"/v1/transactions/{transaction_id}/proof")
+        holds = code in (200, 404, *UNAVAILABLE_CODES)
+        self.history.check_claim(holds, "a wallet's query succeeds", (self.node.index, proof))
+        if code in (200, 404):
+            verdict = verify_proof(self.history, self.node, proof) if code == 200 else None
+            content = {"id": transaction_id, "sent_s": self.sent_s, "verdict": verdict}
+            self.history.write_event(self.node, "proof", content)
 
     def probe_resubmission(self) -> None:
         transaction = random.choice(self.trader.sent[-RECENT_TRANSACTION_COUNT:])

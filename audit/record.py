@@ -30,6 +30,8 @@ class Record:
     def __init__(self, history: History, nodes: list[Node], directory: Path) -> None:
         self.history, self.nodes, self.directory = history, nodes, directory
         self.check_claim = history.check_claim
+        # The time for which a node may report a status as open after it has reported it as final.
+        self.max_finality_skew_s = float("-inf")
         self.transactions: dict[str, dict[str, Any]] = {}
         # The number of submissions of each transaction that no node has refused.
         self.unrefused_counts: Counter[str] = Counter()
@@ -142,7 +144,8 @@ class Record:
 
     def check_answers(self) -> None:
         confirmation_times: dict[str, float] = {}
-        final_answers: dict[tuple[int, str], tuple[str, float]] = {}
+        # The status, and the times of its last and its first report.
+        final_answers: dict[tuple[int, str], tuple[str, float, float]] = {}
         status_counts: Counter[str] = Counter()
         for sent_s, received_s, index, path, _, code, answer in self.read_entries():
             if path == "pending_feed" and answer["type"] == "pending":
@@ -172,9 +175,12 @@ class Record:
                         is_lost_expiry = earlier[0] == "expired" and not self.has_kept_disk(
                             index, earlier[1], received_s
                         )
-                        self.check_claim(holds or is_lost_expiry, "a final status stays", evidence)
+                        is_skew = sent_s - earlier[2] < self.max_finality_skew_s
+                        holds = holds or is_lost_expiry or (is_skew and not is_final(report))
+                        self.check_claim(holds, "a final status stays", (evidence, earlier))
                     if is_final(report):
-                        final_answers[index, transaction_id] = (status, sent_s)
+                        first_s = earlier[2] if earlier else received_s
+                        final_answers[index, transaction_id] = (status, sent_s, first_s)
                         if status != "expired":
                             confirmation_times.setdefault(transaction_id, received_s)
         print(f"Checked statuses: {dict(status_counts)}")

@@ -67,7 +67,7 @@ def start_audit(
     history, stop = History(directory / "history.jsonl.gz"), threading.Event()
     options = list(devnet_options)
     if has_slow_links:
-        options += [f"--link-mbit-s={SLOW_LINK_MBIT_S}"]
+        options.insert(0, f"--link-mbit-s={SLOW_LINK_MBIT_S}")
     if create_devnet:
         create_devnet(binary, directory / "devnet", options)
     with (

@@ -117,7 +117,7 @@ class WalletRecord:
                 self.entries["inclusion"] += [(index, sent_s, each) for each in reports]
             elif path == "subscription":
                 self.subscriptions[content["addresses"][0]].append((index, received_s, content))
-            elif path in ("observation", "ogmios_rollback", "feed", "confirmed_feed"):
+            elif path in ("observation", "ogmios_rollback", "feed", "confirmed_feed", "proof"):
                 self.entries[path].append((index, received_s, content))
         confirmed = [self.blocks[each] for each in self.confirmation_times if each in self.blocks]
         self.chain = list(max(confirmed, key=lambda block: block.height).iter_chain())[::-1]
@@ -150,6 +150,7 @@ class WalletRecord:
         print(f"Checked observations: {dict(counts)}")
         for name in ("feed", "confirmed_feed"):
             self.check_feed(name)
+        self.check_proofs()
         for address, messages in self.subscriptions.items():
             self.check_inclusions(messages)
             self.check_confirmations(address, messages)
@@ -196,6 +197,25 @@ class WalletRecord:
         holds = not matches or any(self.is_current(each, observation["sent_s"]) for each in matches)
         self.check_claim(holds, f"`{view}` includes what is confirmed", evidence)
         return str(view)
+
+    def check_proofs(self) -> None:
+        blocks = {each: block for block in self.chain for each in block.ids}
+        for index, _, content in self.entries["proof"]:
+            block, verdict, evidence = (
+                blocks.get(content["id"]),
+                content["verdict"],
+                (index, content),
+            )
+            if verdict:
+                is_failed = self.record.transactions[content["id"]]["kind"] == "forfeiture"
+                expected = (block and block.hash, "failed" if is_failed else "confirmed")
+                holds = (verdict["block_hash"], verdict["status"]) == expected
+                self.check_claim(holds, "a proof has the final outcome", evidence)
+            elif block:
+                holds = content["sent_s"] - self.times[block.height - 1] <= MAX_ABSENCE_AGE_S
+                self.check_claim(holds, "a confirmed transaction has a proof", evidence)
+        count = sum(bool(content["verdict"]) for _, _, content in self.entries["proof"])
+        print(f"Checked proofs: {count}, and {len(self.entries['proof']) - count} answers of 404")
 
     def check_feed(self, name: str) -> None:
         """The client must end with each transaction once, in order, and never lose a final one."""
