@@ -26,6 +26,8 @@ from wallet import Transaction
 from wallet_record import WalletRecord
 
 TRADER_COUNT = 4
+# The traders then exceed the ranking blocks, and need endorser blocks.
+BATCH_SIZE, PADDING_BYTES = 12, 1_024
 RETRY_INTERVAL_S = 0.05
 FAULT_DURATIONS_S = (0.2, 1, 3, 8, 20)
 
@@ -208,6 +210,8 @@ def main() -> int:
             traders = cleanup.enter_context(load)
             cleanup.enter_context(observe_wallets(history, traders))
             executor = cleanup.enter_context(ThreadPoolExecutor(TRADER_COUNT))
+            for trader in traders:
+                trader.batch_size, trader.padding_bytes = BATCH_SIZE, PADDING_BYTES
             payers = [Payer(trader, stop) for trader in traders]
             for payer in payers:
                 spent = payer.trader.chain_outputs.popleft()

@@ -273,7 +273,9 @@ class Observer:
 
     def probe_proof(self) -> None:
         transaction_id = random.choice(self.trader.sent[-RECENT_TRANSACTION_COUNT:]).id
-        code, proof = self.node.send_request(f"/v1/transactions/{transaction_id}/proof")
+        code, proof = self.node.send_request(
+            f"/v1/transactions/{transaction_id}/proof?snapshot_index=0"
+        )
         holds = code in (200, 404, *UNAVAILABLE_CODES)
         self.history.check_claim(holds, "a wallet's query succeeds", (self.node.index, proof))
         if code in (200, 404):
