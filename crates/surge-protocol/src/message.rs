@@ -99,6 +99,7 @@ impl Message {
     pub(crate) fn count_control_bytes(&self) -> u64 {
         match self {
             Self::Diffusion(message) if message.is_data() => 0,
+            Self::Diffusion(diffusion::DiffusionMessage::SendTime(_)) => minicbor::len(self) as u64,
             _ => minicbor::len(self) as u64 + crate::requests::PACKET_OVERHEAD_BYTES,
         }
     }

@@ -55,6 +55,12 @@ impl TokenBucket {
         is_sufficient
     }
 
+    /// Empties the bucket, and keeps any overdraft.
+    pub fn discard_tokens(&mut self, now: Timestamp) {
+        self.refill(now);
+        self.scaled_level = self.scaled_level.min(0);
+    }
+
     /// Returns `count` tokens that were taken but not used.
     pub fn refund(&mut self, count: u64) {
         self.scaled_level += i128::from(count) * SCALE;

@@ -301,6 +301,7 @@ fn diffusion_messages_and_their_objects_match_the_schema() {
                 skipped_ids: vec![ShortId(1)],
             }),
             DiffusionMessage::Paced(true),
+            DiffusionMessage::SendTime(u16::MAX),
         ],
         Message::from,
     );

@@ -7,7 +7,7 @@ use surge_crypto::Hash32;
 use surge_ledger::WriteSetForm;
 
 use super::{BodyOutline, BundleOffer, OriginHint, SegmentKey, ShortId, SnapshotMessage};
-use crate::{ObjectKey, Priority, WireVersion};
+use crate::{ObjectKey, Priority, WireVersion, requests::ClockReading};
 
 /// A message about bundles, bodies or manifests.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
@@ -80,6 +80,9 @@ pub enum DiffusionMessage {
     /// Whether the sender paces the receiver as an origin. Sent when that changes.
     #[n(11)]
     Paced(#[n(0)] bool),
+    /// Shares the packet of an inventory. Its delay shows the queue in front of the receiver's downlink.
+    #[n(15)]
+    SendTime(#[n(0)] ClockReading),
 }
 
 /// Changes the origins whose new bundles the receiver pushes instead of offering them.
@@ -107,6 +110,7 @@ impl crate::VersionedMessage for DiffusionMessage {
                 WireVersion::V6
             }
             Self::Snapshot(_) | Self::SubscribeToOrigins(_) | Self::Paced(_) => WireVersion::V6,
+            Self::SendTime(_) => WireVersion::V6,
             Self::Chunks(_, ChunkMessage::Subscribe) => WireVersion::V6,
             _ => WireVersion::V5,
         }
@@ -189,6 +193,7 @@ impl DiffusionMessage {
             Self::Bundle(_) => "bundle",
             Self::Subscribe { .. }
             | Self::Inventory { .. }
+            | Self::SendTime(_)
             | Self::SubscribeToOrigins(_)
             | Self::Paced(_) => "bundle_inventory",
             Self::GetBundles { .. } | Self::BundlesUnavailable(_) => "bundle_request",

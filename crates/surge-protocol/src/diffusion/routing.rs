@@ -50,6 +50,9 @@ impl Diffusion {
             DiffusionMessage::SubscribeToOrigins(change) => {
                 gossip.subscribers.apply_change(peer, change)
             }
+            DiffusionMessage::SendTime(reading) => {
+                (scheduler.downlink_queue).record_reading(now, peer, reading)
+            }
             DiffusionMessage::Paced(is_paced) => mesh[peer].is_pacing = is_paced,
             DiffusionMessage::Inventory {
                 queue_delay_ms,

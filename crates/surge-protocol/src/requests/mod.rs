@@ -6,6 +6,7 @@
 //! Timeouts, hedging and retries all follow one adaptive timeout. It grows when most peers are late,
 //! because this node or the whole network is then slow, and further requests would only add load.
 
+mod downlink_queue;
 mod keys;
 mod loan;
 mod mesh;
@@ -16,10 +17,12 @@ mod score;
 use std::{collections::BTreeMap, time::Duration};
 
 use itertools::Itertools;
-use surge_consensus::{EbReference, Timestamp};
+use surge_consensus::{EbReference, MAX_BUNDLE_BYTES, Timestamp};
 
+pub use self::downlink_queue::ClockReading;
 pub use self::keys::{BundleOffer, OriginHint, PartKey, SegmentKey, ShortId};
 pub(crate) use self::{
+    downlink_queue::{DownlinkQueue, read_clock},
     keys::{RequestKey, read_prefix},
     mesh::{Mesh, Reply},
     peer::{Peer, create_allowance},
@@ -30,6 +33,10 @@ use crate::{Priority, TICK_INTERVAL, token_bucket::TokenBucket};
 /// Requests for this much link time may be sent at once. It bounds the queue in front of the
 /// downlink, which has no priorities and therefore delays blocks.
 const REQUEST_BURST: Duration = Duration::from_millis(50);
+/// While the measured queue in front of the downlink is longer, requests get only this fraction of the link.
+/// A false measurement thus stops no download.
+const MAX_DOWNLINK_QUEUE_DELAY: Duration = Duration::from_millis(125);
+const GUARANTEED_LINK_DIVISOR: u64 = 4;
 /// Requests for this much link time may be outstanding at one peer, or at all peers if that is more.
 const PEER_WINDOW: Duration = Duration::from_millis(55);
 pub(crate) const TOTAL_WINDOW: Duration = Duration::from_millis(600);
@@ -84,6 +91,8 @@ pub(crate) struct RequestScheduler {
     pub mesh: Mesh,
     /// Paces requests to the rate of the downlink.
     pub downlink: TokenBucket,
+    pub downlink_queue: DownlinkQueue,
+    guaranteed_allowance: TokenBucket,
     /// Each outstanding request with the expected arrival of its reply.
     requests: BTreeMap<(RequestKey, PeerIndex), (Request, Timestamp)>,
     failed_requests: Vec<Request>,
@@ -105,6 +114,11 @@ impl RequestScheduler {
                 mesh.count_goodput_bytes(REQUEST_BURST),
             ),
             mesh,
+            downlink_queue: DownlinkQueue::default(),
+            guaranteed_allowance: TokenBucket::new(
+                link_bytes_per_s / GUARANTEED_LINK_DIVISOR,
+                link_bytes_per_s / 100,
+            ),
             requests: BTreeMap::new(),
             failed_requests: Vec::new(),
             timeout: MIN_TIMEOUT,
@@ -120,7 +134,8 @@ impl RequestScheduler {
         self.timeout
     }
 
-    /// Postpones the expected replies by the time for which this node has not run.
+    /// Postpones the expected replies by the time for which this node has not run, and slows requests
+    /// while the downlink has a queue.
     pub fn handle_tick(&mut self, now: Timestamp) {
         let previous_time = self.ticked_at.replace(now).unwrap_or(now);
         let delay = now.duration_since(previous_time + 2 * TICK_INTERVAL);
@@ -129,6 +144,23 @@ impl RequestScheduler {
                 *expected_at = (*expected_at + delay).min(now.max(*expected_at));
             }
         }
+        self.guaranteed_allowance
+            .limit_debt(MAX_BUNDLE_BYTES as u64 + self.downlink.capacity());
+        if self.estimate_queue_delay(now) > MAX_DOWNLINK_QUEUE_DELAY
+            && !self.guaranteed_allowance.has_tokens(now)
+        {
+            self.downlink.discard_tokens(now);
+        }
+    }
+
+    /// Returns the queue in front of the downlink beyond one bundle, by the pools that this node has dialed.
+    /// Inbound peers do not count, because many small pools can take those slots.
+    pub fn estimate_queue_delay(&self, now: Timestamp) -> Duration {
+        let mesh = &self.mesh;
+        let pools =
+            (mesh.members().iter()).filter(|&peer| mesh[peer].has_stake && mesh[peer].is_outbound);
+        (self.downlink_queue.estimate_delay(now, pools))
+            .saturating_sub(mesh.get_transfer_time(MAX_BUNDLE_BYTES as u64))
     }
 
     /// Returns whether the downlink, and the window of some peer, have room for a request.
@@ -216,6 +248,7 @@ impl RequestScheduler {
             key, peer, bytes, ..
         } = request;
         self.downlink.take(now, bytes);
+        self.guaranteed_allowance.take(now, bytes);
         let window = &mut self.mesh[peer].windows[usize::from(key.is_chunk())];
         window.bytes += bytes;
         window.request_count += 1;
@@ -244,6 +277,7 @@ impl RequestScheduler {
     ) -> Option<Request> {
         self.downlink.take(now, size);
         self.delivery_times.insert(peer, now);
+        self.downlink_queue.record_data(now);
         let (request, expected_at) = self.remove_request(key, peer)?;
         let score = &mut self.mesh[peer].score;
         score.has_delivered = true;

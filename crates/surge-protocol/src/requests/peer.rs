@@ -103,6 +103,7 @@ pub(crate) struct Peer {
     pub unsent_offers: Vec<BundleOffer>,
     pub unsent_requests: Vec<ShortId>,
     pub inventory_sent_at: Timestamp,
+    pub clock_sent_at: Timestamp,
     pub segment_allowance: TokenBucket,
     /// The form in which the peer is asked for write sets.
     pub write_set_form: WriteSetForm,
@@ -145,6 +146,7 @@ impl Peer {
             unsent_offers: Vec::new(),
             unsent_requests: Vec::new(),
             inventory_sent_at: Timestamp::default(),
+            clock_sent_at: Timestamp::default(),
             segment_allowance: TokenBucket::new(segments_per_s, segments_per_s),
             write_set_form: WriteSetForm::Compact,
             is_reported: false,

@@ -17,6 +17,7 @@ use self::{
 use super::{BundleOffer, DiffusionMessage, MAINTENANCE_INTERVAL, OriginHint, cache::BundleCache};
 use crate::requests::{
     Mesh, Peer, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler, create_allowance,
+    read_clock,
 };
 use crate::{Effects, Priority, TICK_INTERVAL, peers::MAX_PEERS, token_bucket::TokenBucket};
 
@@ -29,7 +30,9 @@ const URGENT_LINK_SHARE: (u64, u64) = (16, 1);
 /// Pushed bundles are refused once the downlink is overdrawn by one bundle and this much of its time. Requests pause
 /// at any overdraft, so only pushes can build such a queue, in which blocks wait too.
 const MAX_DOWNLINK_OVERDRAFT: Duration = Duration::from_millis(150);
-/// How long that refusal outlasts the overdraft.
+/// They are also refused beyond this measured queue, which a link slower than its configuration has without an overdraft.
+const MAX_DOWNLINK_QUEUE_DELAY: Duration = Duration::from_millis(225);
+/// How long those refusals outlast their cause.
 const PUSH_REFUSAL_DURATION: Duration = Duration::from_secs(2);
 /// How long it outlasts a lag behind the peers. A link that is slower than theirs would queue seconds
 /// of their next burst before a refusal took effect, and such bursts recur about every 20 s.
@@ -248,6 +251,13 @@ impl BundleGossip {
         }
     }
 
+    /// Refuses pushes if blocks wait for `queue_delay` in front of the downlink, although requests have slowed.
+    pub fn record_queue_delay(&mut self, now: Timestamp, queue_delay: Duration) {
+        if queue_delay > MAX_DOWNLINK_QUEUE_DELAY {
+            self.push_refusal_end = self.push_refusal_end.max(now + PUSH_REFUSAL_DURATION);
+        }
+    }
+
     /// Refuses pushes, because this node lacks many bundles that most of its peers have.
     pub fn record_lag(&mut self, now: Timestamp) {
         self.push_refusal_end = now + LAG_REFUSAL_DURATION;
@@ -293,6 +303,11 @@ impl BundleGossip {
             is_catching_up: (refuses_pushes != refused_pushes).then_some(refuses_pushes),
         };
         mesh.send_control(effects, index, message);
+        if mesh[index].clock_sent_at + MAINTENANCE_INTERVAL <= effects.now + TICK_INTERVAL / 2 {
+            mesh[index].clock_sent_at = effects.now;
+            let reading = read_clock(effects.now);
+            mesh.send_control(effects, index, DiffusionMessage::SendTime(reading));
+        }
         if let Some(change) = self.subscriptions.take_change(index) {
             mesh.send_control(effects, index, DiffusionMessage::SubscribeToOrigins(change));
         }
