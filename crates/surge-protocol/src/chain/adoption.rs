@@ -104,6 +104,11 @@ impl Chain {
         self.delays.is_near_gap().then_some(Problem::SlowBlocks)
     }
 
+    /// Returns the most bytes of transactions with which a block of this node spreads within the gap.
+    pub fn get_max_transaction_bytes(&self, effects: &Effects) -> u64 {
+        self.delays.get_max_transaction_bytes(&effects.limits.chain)
+    }
+
     /// Records the result of fork choice, and reports it if it has changed.
     pub(super) fn set_adopted_tip(&mut self, effects: &mut Effects, tip: BlockHash) {
         let previous_height = self.get_adopted_point().height;

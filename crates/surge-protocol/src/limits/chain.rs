@@ -14,6 +14,9 @@ const MIN_HEADERS_PER_S: u64 = 40;
 const LINK_BYTES_PER_SERVED_HEADER: u64 = 16_000;
 /// Snapshot sync reaches this far whatever `security_parameter` and the memory budget are.
 const MIN_SNAPSHOT_DISTANCE: Height = 4_320;
+/// One copy of a body may occupy the link for this fraction of the gap. Its producer uploads four
+/// copies, and a node receives over three. The default body has that size on 10 Mb/s.
+const BODY_GAP_DIVISOR: u32 = 25;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ChainLimits {
@@ -33,6 +36,8 @@ pub struct ChainLimits {
     pub draft_timeout: Duration,
     /// Three quarters of the minimum gap, if there is one: the most that Δ may be.
     pub max_block_delay: Option<Duration>,
+    /// Under a gap, the size of the body that links like this node's spread within `max_block_delay`.
+    pub link_body_bytes: u64,
     /// How long the view may stay on a replaced tip. 98% of the blocks have a child by then.
     pub view_retention: Duration,
     /// A peer's requests for headers beyond this rate are dropped.
@@ -54,6 +59,10 @@ impl ChainLimits {
             draft_lead: (base.delta / 5).max(4 * TICK_INTERVAL),
             draft_timeout: (base.delta / 10).max(2 * TICK_INTERVAL),
             max_block_delay: base.timing.has_gap().then(|| base.min_gap * 3 / 4),
+            link_body_bytes: match base.timing.has_gap() {
+                true => base.count_link_bytes(base.min_gap / BODY_GAP_DIVISOR),
+                false => u64::MAX,
+            },
             view_retention: base.block_interval * 2 * base.timing.has_gap().into(),
             headers_per_s: (HEADER_SERVICE_SPAN.div_duration_f64(base.block_interval) as u64)
                 .min(base.link_bytes_per_s / LINK_BYTES_PER_SERVED_HEADER)

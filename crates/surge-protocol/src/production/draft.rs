@@ -46,6 +46,8 @@ pub(super) struct Drafter {
     pub mempool: MempoolSnapshot,
     /// The work after which the selection of an EB ends.
     pub max_selection_cost: Duration,
+    /// A body carries no more, even if `max_body_bytes` permits it.
+    pub max_transaction_bytes: u64,
 }
 
 impl Drafter {
@@ -145,7 +147,8 @@ impl Drafter {
         let max_bytes = BlockBody::compute_transaction_capacity(
             body.commits(),
             context.parameters.max_body_bytes,
-        );
+        )
+        .min(self.max_transaction_bytes);
         let pending = BranchView::new(&ledger, plan.pending);
         let mut transactions =
             (self

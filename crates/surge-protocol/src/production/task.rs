@@ -223,6 +223,7 @@ impl Producer {
             tip: sources.chain.view().tip().clone(),
             slot,
             mempool: sources.mempool.get_snapshot(),
+            max_transaction_bytes: sources.chain.get_max_transaction_bytes(effects),
             max_selection_cost: selection_time.div_f64(effects.jobs.get_slowdown()),
         }
     }

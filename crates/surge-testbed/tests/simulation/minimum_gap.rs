@@ -126,3 +126,23 @@ fn stake_bound_counts_honest_blocks_that_are_too_slow_to_win() {
     // With a fifth of the leaders useless, 44% of stake grows as fast as the rest.
     assert!(fast > 0.499 && slow < 0.48, "{fast}, {slow}");
 }
+
+#[test]
+fn full_bodies_on_slow_links_cause_no_storm_of_siblings() {
+    let text = format!(
+        "drain_timeout_s = 1
+        [chain]
+        {GAP}
+        [network]
+        link_mbit_s = 2
+        node_count = 8
+        region_weights = [1]
+        region_rtt_ms = [[50]]
+        [load]
+        trader_count = 2000
+        phases = [{{ duration_s = 40, tx_per_s = 150, size_bytes = 4300, fee_multiplier = 4 }}]"
+    );
+    let (_, report) = iter_runs(&text, 1, |_| {}).next().unwrap();
+    let stake_bound = report.chain.stake_bound.unwrap();
+    assert!(stake_bound > 0.469, "{stake_bound}");
+}
