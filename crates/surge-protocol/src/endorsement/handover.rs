@@ -36,6 +36,7 @@ impl Endorsement {
 
     /// Returns the age at which a producer bypasses `entry` if it has not validated it. A tenure under
     /// a gap is shorter than the limit, so while EBs are certified, it follows their recent delay.
+    /// On full links, a replacement would be as late, and larger.
     pub(super) fn compute_validation_timeout(&self, now: Timestamp, entry: &PendingEb) -> Duration {
         let limit = self.limits.validation_timeout;
         if !entry.timing.has_gap() {
@@ -46,6 +47,8 @@ impl Endorsement {
             .filter_map(|other| other.validation_delay)
             .collect();
         delays.sort_unstable();
-        (delays.get(delays.len() / 2)).map_or(limit, |&median| (2 * median + limit / 4).min(limit))
+        let timeout = (delays.get(delays.len() / 2))
+            .map_or(limit, |&median| (2 * median + limit / 4).min(limit));
+        timeout + (2 * self.download_wait).min(limit)
     }
 }

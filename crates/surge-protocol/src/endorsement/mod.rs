@@ -100,6 +100,8 @@ pub(crate) struct Endorsement {
     pub validation_window: Option<u64>,
     /// The rate at which the quorum certifies a backlog, relative to that of this node's link.
     pub capacity_fraction: f64,
+    /// The time for which bundles wait for this node's downlink.
+    pub download_wait: Duration,
     /// Whether the last certificate came after the end of its route.
     are_votes_polled: bool,
     /// The node votes for no announcement whose slot began at or before this time.
@@ -147,6 +149,7 @@ impl Endorsement {
             has_overdue_eb: false,
             validation_window: None,
             capacity_fraction: 1.0,
+            download_wait: Duration::ZERO,
             are_votes_polled: false,
             equivocations: EquivocationDetector::default(),
             traffic: TrafficModel::default(),

@@ -197,7 +197,9 @@ impl Endorsement {
             self.config.is_execution_deferred(parameters) && !self.is_quorum_lost(now);
         let has_recent_certificate = (self.graph.entries.values())
             .any(|entry| entry.certificate.is_some() && now < entry.time + self.limits.lagging_age);
-        let is_lane_working = expects_quorum && has_recent_certificate
+        // Under a gap, leaders that bypass each other would never let the first EB of a backlog finish.
+        let has_gap = self.config.get_timing(parameters).has_gap();
+        let is_lane_working = expects_quorum && (has_recent_certificate || has_gap)
             || self.config.chain_rule == ChainRule::Pipelined
                 && branch.iter().any(|entry| entry.certificate.is_some());
         let is_replaceable = |entry: &PendingEb| {

@@ -7,7 +7,7 @@ use surge_consensus::{
     MAX_BUNDLE_TRANSACTIONS, QueueReport, TRANSACTION_FRAMING_BYTES, Timestamp, VerifiedBundle,
 };
 use surge_crypto::ed25519;
-use surge_ledger::{ProtocolVersion, VerifiedTransaction};
+use surge_ledger::{ProtocolVersion, TransactionId, VerifiedTransaction};
 
 use super::{
     capacity::MovingRatio,
@@ -122,6 +122,13 @@ impl Bundler {
 
     pub fn stage_transaction(&mut self, class: BundleClass, staged: StagedTransaction) {
         self.staging[class as usize].transactions.push_back(staged);
+    }
+
+    pub fn is_staged_as_urgent(&self, id: &TransactionId) -> bool {
+        (self.staging[BundleClass::Urgent as usize]
+            .transactions
+            .iter())
+        .any(|staged| staged.transaction.id() == *id)
     }
 
     /// Returns the time until the node's turn, less the jitter of ticks.

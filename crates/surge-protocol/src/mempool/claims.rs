@@ -67,7 +67,8 @@ pub(super) struct ClaimTree {
     stale_claims: Vec<(ClaimKey, TransactionId)>,
     rotation_time: Timestamp,
     unsent_keys: Vec<ClaimKey>,
-    last_denial_time: Timestamp,
+    /// Until this time, a recent denial predicts more duplicates. Most traffic has none.
+    duplicates_end: Option<Timestamp>,
 }
 
 impl ClaimTree {
@@ -138,16 +139,17 @@ impl ClaimTree {
     }
 
     /// Records that a claim of this node was denied, even if too late.
-    pub fn record_denial(&mut self, now: Timestamp) {
-        self.last_denial_time = now;
+    pub fn record_denial(&mut self, effects: &Effects) {
+        self.duplicates_end = Some(effects.now + effects.limits.mempool.diffusion_timeout);
     }
 
-    /// Returns how long a denial takes to arrive, or zero if none is expected. Most traffic has no
-    /// duplicates, so only a recent denial predicts more.
-    pub fn get_claim_wait(&self, effects: &Effects, is_congested: bool) -> Duration {
-        let parent = self.parent.filter(|_| {
-            effects.now < self.last_denial_time + effects.limits.mempool.diffusion_timeout
-        });
+    pub fn expects_duplicates(&self) -> bool {
+        self.duplicates_end.is_some()
+    }
+
+    /// Returns how long a denial takes to arrive, or zero if none is expected.
+    pub fn get_claim_wait(&self, is_congested: bool) -> Duration {
+        let parent = self.parent.filter(|_| self.expects_duplicates());
         let delay_ms = parent.map_or(0, |(_, delay_ms)| delay_ms);
         PROPAGATION_DELAY.min(Duration::from_millis(
             u64::from(delay_ms) << u32::from(is_congested),
@@ -238,6 +240,7 @@ impl ClaimTree {
                 effects.send(parent, Priority::Vote, MempoolMessage::Claim(keys));
             }
         }
+        self.duplicates_end.take_if(|end| *end <= effects.now);
         if effects.now >= self.rotation_time + retention {
             self.rotation_time = effects.now;
             self.generations[1] = std::mem::take(&mut self.generations[0]);

@@ -285,11 +285,16 @@ impl LaneMonitor {
         self.now < self.resume_time.max(self.unsynced_time) + MAX_OUTAGE * SPARE_DIVISOR
     }
 
+    /// Returns the time for which bundles wait for this node's downlink.
+    pub fn get_download_wait(&self) -> Duration {
+        Duration::from_secs_f64(
+            self.load.download_backlog_bytes as f64 / self.limits.release_bytes_per_s as f64,
+        )
+    }
+
     /// Returns the time for which bundles wait for this node's link or workers.
     fn get_host_wait(&self) -> Duration {
-        let link_wait_s =
-            self.load.download_backlog_bytes as f64 / self.limits.release_bytes_per_s as f64;
-        Duration::from_secs_f64(link_wait_s).max(self.load.job_wait)
+        self.get_download_wait().max(self.load.job_wait)
     }
 
     fn is_host_congested(&self) -> bool {

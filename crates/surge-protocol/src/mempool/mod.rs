@@ -586,6 +586,11 @@ impl Mempool {
         lane.get_capacity() / lane.limits().release_bytes_per_s as f64
     }
 
+    /// Returns the time for which bundles wait for this node's downlink.
+    pub fn get_download_wait(&self) -> Duration {
+        self.flow.lane.get_download_wait()
+    }
+
     /// Returns the next bundle that this node has sealed.
     pub fn poll_bundle(&mut self) -> Option<Arc<VerifiedBundle>> {
         self.bundler.poll_bundle()
@@ -599,6 +604,7 @@ impl Mempool {
             branch: self.views.branch.clone(),
             limits: *self.flow.limits(),
             is_load_low: self.traffic.fits_bodies(self.flow.limits(), false),
+            may_lack_copies: self.has_download_backlog() && self.claims.expects_duplicates(),
             is_lane_active: self.pool.is_lane_active(&self.views),
             is_lane_stalled: self.pool.is_lane_stalled(),
             last_certificate_time: self.pool.last_certificate_time(),

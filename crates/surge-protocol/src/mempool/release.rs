@@ -22,6 +22,8 @@ use crate::Effects;
 const LISTING_AGE: Duration = Duration::from_secs(30);
 /// The longest seal interval of a transaction that runs scripts, like one of its tracked parents.
 const MAX_CHAIN_SEAL_INTERVAL: Duration = Duration::from_millis(400);
+/// The wait of a denied urgent transaction for another node's bundle. A false denial costs it no more.
+const URGENT_DENIAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Mempool {
     /// Releases the highest fees, and then what the pacer permits.
@@ -157,13 +159,19 @@ impl Mempool {
     /// Withdraws a staged transaction that another node claimed first.
     pub(super) fn hold_duplicate(&mut self, effects: &Effects, id: &TransactionId) {
         let now = effects.now;
-        self.claims.record_denial(now);
-        if self.local.get_stage(id) == Some(Stage::Staged) && self.local.record_denial(now, id) {
+        self.claims.record_denial(effects);
+        // A denial time in the past keeps congestion from extending the timeout.
+        let (denial_time, timeout) = match self.bundler.is_staged_as_urgent(id) {
+            true => (Timestamp::default(), URGENT_DENIAL_TIMEOUT),
+            false => (now, self.flow.lane.get_retry_timeout()),
+        };
+        if self.local.get_stage(id) == Some(Stage::Staged)
+            && self.local.record_denial(denial_time, id)
+        {
             self.counters.denied += 1;
             let size = (self.local.get_entry(id)).map_or(0, |entry| entry.transaction.size());
             self.flow.pacer.refund_release(size as u64);
-            self.local
-                .set_stage(id, Stage::Held, now + self.flow.lane.get_retry_timeout());
+            self.local.set_stage(id, Stage::Held, now + timeout);
         }
     }
 
@@ -178,7 +186,8 @@ impl Mempool {
             * self.traffic.is_link_busy(limits).into()
     }
 
-    /// Urgent transactions are too few to waste bandwidth, so they are sealed at once.
+    /// Urgent transactions are sealed at once while they are too few to waste bandwidth. In a fee war,
+    /// their copies would take a fifth of every link, so they wait for their claims too.
     pub(super) fn stage_transaction(
         &mut self,
         effects: &Effects,
@@ -192,16 +201,17 @@ impl Mempool {
         let is_claimed = (self.local.get_entry(&id)).is_some_and(|entry| {
             entry.delegation == Some(Delegation::Received) && entry.bundle_time.is_none()
         });
-        if !is_claimed && !self.claims.claim_transaction(&transaction) {
-            self.hold_duplicate(effects, &id);
+        let is_denied = !is_claimed && !self.claims.claim_transaction(&transaction);
+        if is_denied {
+            self.claims.record_denial(effects);
         }
         let (mut ready_time, mut seal_interval) = (effects.now, Duration::ZERO);
         if self.traffic.is_link_busy(limits) && !is_urgent {
-            ready_time += self
-                .claims
-                .get_claim_wait(effects, self.flow.lane.has_backlog())
-                * (!is_claimed).into();
+            ready_time +=
+                self.claims.get_claim_wait(self.flow.lane.has_backlog()) * (!is_claimed).into();
             seal_interval = self.get_seal_interval(effects);
+        } else if self.traffic.is_link_busy(limits) && !self.traffic.fits_bodies(limits, true) {
+            ready_time += self.claims.get_claim_wait(true);
         }
         // No peer may seal a batcher's chain, and each delay lets a cancellation overtake it.
         let has_scripts = |parent: &Entry| parent.transaction.has_plutus_scripts();
@@ -229,5 +239,8 @@ impl Mempool {
                 seal_interval,
             },
         );
+        if is_denied {
+            self.hold_duplicate(effects, &id);
+        }
     }
 }

@@ -155,6 +155,21 @@ fn a_denial_without_a_bundle_only_delays() {
 }
 
 #[test]
+fn a_denial_delays_an_urgent_transaction_by_three_seconds() {
+    let network = create_network();
+    let mut nodes = create_busy_nodes(&network);
+    let bid = create_bid(&network, 0, 1_000);
+    // Node 1 is on the path of one of the other two claims, or is their root.
+    for index in [0, 2, 1] {
+        nodes[index].submit_transaction(&bid).unwrap();
+        run_nodes(&mut nodes, 1);
+    }
+    assert!(count_sealed(&nodes) < 3);
+    run_nodes(&mut nodes, 3);
+    assert_eq!(count_sealed(&nodes), 3);
+}
+
+#[test]
 fn a_relay_moves_a_chain_from_a_refusing_pool_to_another() {
     for (refusing, accepting) in [(0, 2), (2, 0)] {
         let network = create_network();

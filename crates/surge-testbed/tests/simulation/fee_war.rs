@@ -37,6 +37,7 @@ pub const SCENARIO: &str = "
     [expect]
     max_admitted_latency_p99_s = 60
     max_unanswered_count = 0
+    min_stake_bound = 0.469
 
     [[expect.rates]]
     start_s = 30
@@ -56,6 +57,7 @@ fn a_fee_war_lands_the_capacity_and_serves_the_highest_fees_first() {
     let simulation = simulate(&plan, &Settings::default(), |_| {}).unwrap();
     assert_eq!(simulation.violations, []);
     assert!(simulation.metrics.get_sum("mempool_refused_total") > 10_000);
+    assert!(simulation.record.duplicate_bundle_byte_fraction.unwrap() < 0.15);
     let report = Report::new(&plan, &simulation.record, Vec::new());
     assert_eq!(report.missed_expectations, [""; 0]);
 }

@@ -12,6 +12,8 @@ use crate::{BranchView, mempool::pool::iter_masked};
 impl MempoolSnapshot {
     /// Returns a snapshot whose bodies avoid the EBs of `manifests`, which follow `pending`. If a
     /// manifest is missing, they take only what an honest EB leaves to them.
+    ///
+    /// They take nothing while a missing bundle of those EBs may repeat any transaction of the pool.
     pub fn await_endorser_blocks(
         &self,
         config: &ChainConfig,
@@ -23,15 +25,20 @@ impl MempoolSnapshot {
         let selected = collect_selections(manifests.iter().flatten());
         let mut snapshot = self.clone();
         snapshot.is_lane_active |= !manifests.is_empty();
+        let mut held_count = 0;
         for candidate in &mut snapshot.candidates {
             let mask = *selected.get(&candidate.bundle.bundle.hash()).unwrap_or(&0);
+            held_count += usize::from(mask != 0);
             for (_, transaction) in iter_masked(&candidate.bundle.transactions, mask) {
                 (snapshot.awaited_inputs).extend(transaction.iter_dependencies());
             }
             candidate.mask &= !mask;
             candidate.blocked &= !mask;
         }
-        if manifests.iter().any(Option::is_none) {
+        let lacks_manifest = manifests.iter().any(Option::is_none);
+        if self.may_lack_copies && (lacks_manifest || held_count < selected.len()) {
+            snapshot.candidates.clear();
+        } else if lacks_manifest {
             let mut candidates = snapshot.collect_unselected(pending);
             let mut masks = vec![0; candidates.len()];
             for (position, _) in

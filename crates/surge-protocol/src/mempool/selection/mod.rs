@@ -36,6 +36,8 @@ pub struct MempoolSnapshot {
     pub(super) limits: MempoolLimits,
     /// Whether bundles arrive no faster than ranking blocks can carry them.
     pub(super) is_load_low: bool,
+    /// Whether bundles that this node has not downloaded yet probably repeat transactions of those that it has.
+    pub(super) may_lack_copies: bool,
     pub(super) is_lane_active: bool,
     pub(super) is_lane_stalled: bool,
     pub(super) last_certificate_time: Timestamp,
