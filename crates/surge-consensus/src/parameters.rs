@@ -101,7 +101,7 @@ impl ConsensusParameters {
         }
         self.slots_per_block = min_gap_slots.saturating_add(MIN_SLOTS_PER_ELECTION - 1);
         self.delta_slots = (min_gap_slots.saturating_mul(3) / 4).min(5);
-        self.confirmation_depth = 28;
+        self.confirmation_depth = crate::timing::GAP_CONFIRMATION_DEPTH;
         let interval_ms = self.slots_per_block.saturating_mul(self.slot_length_ms);
         self.security_parameter = SECURITY_SPAN_MS
             .div_ceil(interval_ms.max(1))
@@ -129,7 +129,7 @@ impl ConsensusParameters {
             min_gap_slots: PRAOS_GAP_SLOTS,
             epoch_length_slots,
             security_parameter,
-            confirmation_depth: 20,
+            confirmation_depth: crate::timing::PRAOS_CONFIRMATION_DEPTH,
             checkpoint_round_ms,
             committee_size: 1_000,
             delta_slots: 5,

@@ -18,6 +18,11 @@ const CIP164_SECURITY_PARAMETER: u64 = 2_160;
 /// An honest chain gains on a private one only during the wait for a leader. Each slot of the gap
 /// therefore requires this many further blocks of depth, divided by the slots per election.
 const DEPTH_PER_GAP_SLOT: u64 = 1_920;
+/// The default Δ. Nodes cannot verify a shorter one, which would permit a gap below their real delays.
+const MIN_ENDORSED_DELTA_MS: u64 = 625;
+/// The depths without and with a gap at which deep reversals are equally rare.
+pub(crate) const PRAOS_CONFIRMATION_DEPTH: u64 = 20;
+pub(crate) const GAP_CONFIRMATION_DEPTH: u64 = 28;
 /// A change of the round length needs a confirmed block, so too short a round could not be undone.
 const MIN_ENDORSED_ROUND_MS: u64 = 1_000;
 
@@ -61,6 +66,13 @@ impl Timing {
     /// Returns whether the minimum gap and its tie rule apply, instead of plain Praos.
     pub fn has_gap(&self) -> bool {
         self.min_gap_slots > PRAOS_GAP_SLOTS
+    }
+
+    fn get_default_depth(&self) -> u64 {
+        match self.has_gap() {
+            true => GAP_CONFIRMATION_DEPTH,
+            false => PRAOS_CONFIRMATION_DEPTH,
+        }
     }
 
     /// Returns the inverse of the active slot coefficient f.
@@ -179,6 +191,13 @@ impl TimingConstraints {
         self.check_timing(&timing)?;
         self.check_settlement(&timing)?;
         check_field!(timing.vote_deadline_ms, 1..=self.min_commit_age_ms);
+        // A genesis that is below these minimums, as that of a test network, keeps its exemption.
+        let initial = &self.initial_timing;
+        let min_delta_slots = MIN_ENDORSED_DELTA_MS.div_ceil(self.slot_length_ms);
+        check_field!(timing.delta_slots, at least min_delta_slots.min(initial.delta_slots));
+        if initial.confirmation_depth >= initial.get_default_depth() {
+            check_field!(timing.confirmation_depth, at least timing.get_default_depth());
+        }
         if timing.checkpoint_round_ms != previous.checkpoint_round_ms {
             let slot_length_ms = self.slot_length_ms;
             let delta_ms = timing.delta_slots.saturating_mul(slot_length_ms);

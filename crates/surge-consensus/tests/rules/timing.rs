@@ -152,6 +152,8 @@ fn a_proposal_that_weakens_a_bound_is_refused_by_name() {
         ("slots_per_block", u64::MAX, "slots_per_block"),
         ("security_parameter", 7_679, "security_parameter"),
         ("confirmation_depth", 0, "confirmation_depth"),
+        ("confirmation_depth", 27, "confirmation_depth"),
+        ("delta_slots", 4, "delta_slots"),
         ("checkpoint_round_ms", 1_125, "checkpoint_round_ms"),
         ("checkpoint_round_ms", 2_001, "checkpoint_round_ms"),
         ("checkpoint_round_ms", 125_000, "checkpoint_round_ms"),
