@@ -1,5 +1,7 @@
 //! Bundles: signed, expiring batches of transactions, and the unit of diffusion and storage.
 
+mod abridged;
+mod coded;
 pub mod compressed;
 mod packing;
 mod payload;
@@ -10,13 +12,17 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use parking_lot::Mutex;
+use surge_codec::Dictionary;
 use surge_crypto::{Hash32, codec, ed25519, impl_byte_string_codec};
 use surge_ledger::{
     MAX_TRANSACTION_BYTES, ProtocolVersion, Rules, Slot, TransactionError, VerifiedTransaction,
     verify_transactions,
 };
 
-use self::payload::{Payload, pack_transactions, unpack_transactions};
+use self::abridged::Abridgement;
+pub use self::abridged::{AbridgedBundle, HashPrefix};
+use self::coded::CodedPayload;
+use self::payload::{Payload, PayloadFormat, pack_transactions, unpack_transactions};
 use crate::format::{
     borrow_transactions, check_canonical, check_size, saturate_size, slice_transactions,
 };
@@ -99,9 +105,13 @@ impl BundleFields<'_> {
 #[derive(Debug)]
 struct BundleContent {
     size: u32,
-    /// The signed payload, if it is packed.
-    packed_payload: Option<Box<[u8]>>,
-    /// The form in which peers exchange a bundle whose payload is not packed.
+    /// The length of the signed encoding.
+    signed_size: u32,
+    /// The signed payload, unless it is plain.
+    payload: Option<(PayloadFormat, Box<[u8]>)>,
+    /// The form in which peers exchange a bundle that has shared strings.
+    abridgement: Mutex<Option<Arc<Abridgement>>>,
+    /// The form in which peers exchange a bundle whose payload is plain.
     compressed_bytes: Mutex<Option<Box<[u8]>>>,
     hash: BundleHash,
     origin: ed25519::PublicKey,
@@ -120,7 +130,9 @@ pub struct Bundle(Arc<BundleContent>);
 
 impl Bundle {
     /// Most bytes of transactions per byte of [`Bundle::size`].
-    pub const MAX_EXPANSION: u32 = 2;
+    pub const MAX_EXPANSION: u32 = 4;
+    /// The same for a bundle that is not coded.
+    const MAX_PACKED_EXPANSION: u32 = 2;
 
     /// Signs a bundle with a node key. Peers reject it if it exceeds [`MAX_BUNDLE_BYTES`].
     pub fn sign(
@@ -134,7 +146,7 @@ impl Bundle {
         Self::sign_payload(config, key, slot, is_urgent.into(), payload, &transactions)
     }
 
-    /// Does what [`Bundle::sign`] does, in the smallest form that `version` permits.
+    /// Does what [`Bundle::sign`] does, in the packed form if `version` permits that.
     pub fn sign_for_version(
         config: &ChainConfig,
         version: ProtocolVersion,
@@ -153,10 +165,32 @@ impl Bundle {
                         <= const { MAX_BUNDLE_BYTES - BUNDLE_OVERHEAD_BYTES }
             };
             marks.queue_report = marks.queue_report.filter(is_permitted);
-            let payload = Payload::Packed(&frame);
+            let payload = Payload::Compressed(PayloadFormat::Packed, &frame);
             return Self::sign_payload(config, key, slot, marks, payload, &transactions);
         }
         Self::sign(config, key, slot, marks.is_urgent, transactions)
+    }
+
+    /// Does what [`Bundle::sign_for_version`] does, in the coded form if `version` permits that and it fits.
+    pub fn sign_with_dictionary(
+        config: &ChainConfig,
+        version: ProtocolVersion,
+        key: &ed25519::SecretKey,
+        slot: Slot,
+        marks: BundleMarks,
+        transactions: Vec<Bytes>,
+        dictionary: &Dictionary,
+    ) -> Self {
+        if version.rules().has_coded_bundles
+            && let Some(bytes) = CodedPayload::encode_transactions(&transactions, dictionary)
+        {
+            let payload = Payload::Compressed(PayloadFormat::Coded, &bytes);
+            let bundle = Self::sign_payload(config, key, slot, marks, payload, &transactions);
+            if bundle.0.signed_size as usize <= MAX_BUNDLE_BYTES {
+                return bundle;
+            }
+        }
+        Self::sign_for_version(config, version, key, slot, marks, transactions)
     }
 
     fn sign_payload(
@@ -188,7 +222,11 @@ impl Bundle {
         let (fields, signature) = decoded;
         let (transactions, is_conforming) = match &fields.payload {
             Payload::Plain(transactions) => (slice_transactions(&bytes, transactions), true),
-            Payload::Packed(frame) => unpack_transactions(frame)
+            Payload::Compressed(PayloadFormat::Coded, bytes) => CodedPayload::from_bytes(bytes)
+                .and_then(|payload| payload.decode_transactions(&payload.frame.decompress()?))
+                .map(|transactions| (transactions, true))
+                .ok_or(FormatError::PackedPayload)?,
+            Payload::Compressed(PayloadFormat::Packed, frame) => unpack_transactions(frame)
                 .filter(|(transactions, _)| {
                     count_transaction_bytes(transactions) <= MAX_BUNDLE_BYTES
                 })
@@ -211,14 +249,24 @@ impl Bundle {
         signature: ed25519::Signature,
         is_conforming: bool,
     ) -> Self {
+        let (size, max_expansion) = match fields.payload {
+            Payload::Compressed(PayloadFormat::Coded, payload) => {
+                let payload = codec::decode::<CodedPayload>(payload);
+                let size = payload.map(|payload| payload.compute_abridged_size(bytes.len()));
+                (size.unwrap_or(bytes.len()), Self::MAX_EXPANSION)
+            }
+            _ => (bytes.len(), Self::MAX_PACKED_EXPANSION),
+        };
         let min_size =
-            saturate_size(count_transaction_bytes(&transactions)).div_ceil(Self::MAX_EXPANSION);
+            saturate_size(count_transaction_bytes(&transactions)).div_ceil(max_expansion);
         Self(Arc::new(BundleContent {
-            size: saturate_size(bytes.len()).max(min_size),
-            packed_payload: match fields.payload {
+            size: saturate_size(size).max(min_size),
+            signed_size: saturate_size(bytes.len()),
+            payload: match fields.payload {
                 Payload::Plain(_) => None,
-                Payload::Packed(frame) => Some(frame.into()),
+                Payload::Compressed(format, bytes) => Some((format, bytes.into())),
             },
+            abridgement: Mutex::default(),
             compressed_bytes: Mutex::default(),
             hash: BundleHash(Hash32::digest(bytes)),
             origin: fields.origin,
@@ -238,8 +286,8 @@ impl Bundle {
             slot: self.0.slot,
             is_urgent: self.0.is_urgent,
             queue_report: self.0.queue_report,
-            payload: match &self.0.packed_payload {
-                Some(frame) => Payload::Packed(frame),
+            payload: match &self.0.payload {
+                Some((format, bytes)) => Payload::Compressed(*format, bytes),
                 None => Payload::Plain(borrow_transactions(self.transactions())),
             },
         }
@@ -255,14 +303,20 @@ impl Bundle {
         self.0.hash
     }
 
-    /// Returns whether the bundle has the packed format, which version 1 lacks.
+    /// Returns whether the bundle is packed or coded, which version 1 does not permit.
     pub fn is_packed(&self) -> bool {
-        self.0.packed_payload.is_some()
+        self.0.payload.is_some()
+    }
+
+    /// Returns whether the bundle has the format of protocol version 5.
+    pub fn is_coded(&self) -> bool {
+        matches!(self.0.payload, Some((PayloadFormat::Coded, _)))
     }
 
     /// Returns whether nodes relay and vote for a bundle of this format under `rules`.
     pub fn has_permitted_format(&self, rules: Rules) -> bool {
         (rules.has_packed_bundles || !self.is_packed())
+            && (rules.has_coded_bundles || !self.is_coded())
             && (rules.has_queue_reports || self.queue_report().is_none())
             && (rules.has_plutus_v1 || !self.has_plutus_v1_witness())
             && self.is_conforming()
@@ -282,8 +336,8 @@ impl Bundle {
         self.0.is_conforming
     }
 
-    /// Returns the size that all limits and budgets count: that of the signed encoding, but at least
-    /// that of the transactions divided by [`Self::MAX_EXPANSION`].
+    /// Returns the size that all limits and budgets count: that of the signed encoding with references in
+    /// place of shared strings, but at least half that of the transactions, or a quarter if they are coded.
     pub fn size(&self) -> u32 {
         self.0.size
     }

@@ -64,6 +64,8 @@ pub enum EbError {
     UnregisteredOrigin(BundleHash),
     #[error("bundle {0} is packed, which requires protocol version 2")]
     PackedBundle(BundleHash),
+    #[error("bundle {0} is coded, which requires protocol version 5")]
+    CodedBundle(BundleHash),
     #[error("bundle {0} has a queue report, which requires protocol version 5")]
     QueueReport(BundleHash),
     #[error("bundle {0} has a Plutus V1 witness, which needs protocol version 5")]
@@ -259,6 +261,10 @@ impl EbData {
             ensure!(
                 rules.has_packed_bundles || !bundle.is_packed(),
                 EbError::PackedBundle(entry.bundle)
+            );
+            ensure!(
+                rules.has_coded_bundles || !bundle.is_coded(),
+                EbError::CodedBundle(entry.bundle)
             );
             ensure!(
                 rules.has_queue_reports || bundle.queue_report().is_none(),

@@ -80,9 +80,9 @@ pub use announcement::{
 pub use bitmap::Bitmap;
 pub use body::{BODY_CHUNK_BYTES, BlockBody, EbCommit, MAX_BODY_BYTES, TRANSACTION_FRAMING_BYTES};
 pub use bundle::{
-    BUNDLE_OVERHEAD_BYTES, Bundle, BundleError, BundleMarks, MAX_BUNDLE_BYTES,
-    MAX_BUNDLE_TRANSACTIONS, QueueReport, VerifiedBundle, compressed as compressed_bundle,
-    verify_bundles,
+    AbridgedBundle, BUNDLE_OVERHEAD_BYTES, Bundle, BundleError, BundleMarks, HashPrefix,
+    MAX_BUNDLE_BYTES, MAX_BUNDLE_TRANSACTIONS, QueueReport, VerifiedBundle,
+    compressed as compressed_bundle, verify_bundles,
 };
 pub use chain::{
     AdoptedBlock, Anchor, AppliedBlock, AppliedEb, BlockError, BlockLink, BlockOutcome,

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use surge_codec::{Dictionary, Retention, Update, visit_reusable_strings};
 use surge_crypto::{Hash32, codec, ed25519};
 use surge_ledger::{
     Address, Coin, GenesisOutput, LedgerGenesis, Output, OutputReference, ParameterProposal,
@@ -220,6 +221,33 @@ impl TestNetwork {
         );
         Arc::new(VerifiedBundle {
             bundle,
+            transactions: transactions.to_vec(),
+        })
+    }
+
+    /// Does what [`Self::create_bundle`] does, in the coded form.
+    pub fn create_coded_bundle(
+        &self,
+        slot: Slot,
+        transactions: &[Arc<VerifiedTransaction>],
+        dictionary: &Dictionary,
+    ) -> Arc<VerifiedBundle> {
+        let (version, key) = (ProtocolVersion::V5, &self.pools[0].keys.node_key);
+        let encodings = Vec::from_iter(
+            transactions
+                .iter()
+                .map(|transaction| transaction.bytes().clone()),
+        );
+        Arc::new(VerifiedBundle {
+            bundle: Bundle::sign_with_dictionary(
+                &self.config,
+                version,
+                key,
+                slot,
+                false.into(),
+                encodings,
+                dictionary,
+            ),
             transactions: transactions.to_vec(),
         })
     }
@@ -469,4 +497,20 @@ fn create_proposal_under(parameters: &crate::Parameters, data: &EbData) -> EbPro
         budget_level: parameters.budget_depth_bytes - eb.referenced_bytes(),
         replaces: None,
     }
+}
+
+/// Creates a dictionary that shares the ids and the strings of `transactions`.
+pub fn create_dictionary(transactions: &[Arc<VerifiedTransaction>]) -> Dictionary {
+    let ids = Vec::from_iter(transactions.iter().map(|transaction| transaction.id()));
+    let mut update = Update::default();
+    update.strings[0].extend(ids.iter().map(AsRef::as_ref));
+    for transaction in transactions {
+        visit_reusable_strings(transaction.bytes(), |string| update.strings[1].push(string));
+    }
+    let retention = [Retention {
+        lifetime_s: 600,
+        capacity_bytes: 1 << 30,
+    }; 2];
+    let dictionary = Dictionary::default().apply_update(&update, retention);
+    dictionary.apply_update(&Update::default(), retention)
 }

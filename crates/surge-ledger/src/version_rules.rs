@@ -56,6 +56,8 @@ pub struct Rules {
     pub has_endorsed_timing: bool,
     /// A bundle may state its origin's wait and fee floor.
     pub has_queue_reports: bool,
+    /// An EB may reference coded bundles, whose size counts a reference for each shared string.
+    pub has_coded_bundles: bool,
     /// The state hash covers the position in the chain of each new output.
     pub has_hashed_positions: bool,
     /// The committee grows beyond `committee_size` until it has 99% of stake.
@@ -99,6 +101,7 @@ impl Rules {
 
             has_endorsed_timing: version >= ProtocolVersion::V5,
             has_queue_reports: version >= ProtocolVersion::V5,
+            has_coded_bundles: version >= ProtocolVersion::V5,
             has_hashed_positions: version >= ProtocolVersion::V5,
             has_growing_committee: version >= ProtocolVersion::V5,
             has_validator_attestations: version >= ProtocolVersion::V5,

@@ -6,11 +6,13 @@ mod tests;
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::RangeInclusive,
+    sync::Arc,
     time::Duration,
 };
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use surge_codec::Dictionary;
 use surge_consensus::Timestamp;
 
 use crate::{
@@ -39,6 +41,8 @@ pub struct Effects {
     pub(crate) sent_control_bytes: u64,
     /// The timeout from which all components derive their retries. It grows under congestion.
     pub request_timeout: Duration,
+    /// The strings of recent blocks. Diffusion updates it.
+    pub dictionary: Arc<Dictionary>,
     pub(crate) peer_versions: BTreeMap<PeerId, WireVersion>,
     last_ticket: WriteTicket,
     /// When each write after `written_ticket` was emitted.
@@ -64,6 +68,7 @@ impl Effects {
             uplink_queue_bytes: 0,
             sent_control_bytes: 0,
             request_timeout: crate::requests::MIN_TIMEOUT,
+            dictionary: Arc::default(),
             peer_versions: BTreeMap::new(),
             last_ticket: WriteTicket::default(),
             outputs: VecDeque::new(),

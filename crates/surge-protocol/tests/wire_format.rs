@@ -260,6 +260,18 @@ fn diffusion_messages_and_their_objects_match_the_schema() {
         std::slice::from_ref(&bundle),
     );
     let (hash, priority) = (bundle.hash(), Priority::History);
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+    let payments = [network.create_payment(0)];
+    let dictionary = surge_consensus::testing::create_dictionary(&payments);
+    let coded = &network
+        .create_coded_bundle(0, &payments, &dictionary)
+        .bundle;
+    let request = surge_protocol::diffusion::StringRequest {
+        id: hash.into(),
+        indexes: surge_consensus::Bitmap::from_ones(1, [0]),
+        priority,
+        hash: Some(hash),
+    };
     check_variants(
         vec![
             DiffusionMessage::Subscribe { salt: u64::MAX },
@@ -301,6 +313,9 @@ fn diffusion_messages_and_their_objects_match_the_schema() {
                 skipped_ids: vec![ShortId(1)],
             }),
             DiffusionMessage::Paced(true),
+            DiffusionMessage::from_bundle(coded),
+            DiffusionMessage::GetStrings(request.clone()),
+            request.create_reply(coded),
             DiffusionMessage::SendTime(u16::MAX),
         ],
         Message::from,

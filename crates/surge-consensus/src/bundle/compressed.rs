@@ -1,6 +1,6 @@
 //! Encodes a bundle in a peer message, for `#[cbor(with = ...)]`.
 //!
-//! A bundle with a packed payload travels as it was signed. Any other travels as a Zstandard frame:
+//! A bundle with a packed or coded payload travels as it was signed. Any other travels as a Zstandard frame:
 //! the origin compresses, and a relay forwards the frame that it received.
 
 use minicbor::bytes::ByteSlice;
@@ -21,15 +21,16 @@ const MAX_FRAME_OVERHEAD_BYTES: usize = 32;
 impl Bundle {
     /// Returns the size in a peer message.
     pub fn compressed_size(&self) -> u64 {
-        match self.0.packed_payload {
-            Some(_) => self.size().into(),
+        match self.0.payload {
+            Some(_) => self.0.signed_size.max(self.size()).into(),
             None => self.get_compressed_bytes().len() as u64,
         }
     }
 
-    /// Frees the frame, which is nearly as large as the bundle. A later message compresses it again.
+    /// Frees the wire form, which is nearly as large as the bundle. A later message creates it again.
     pub fn release_compressed_bytes(&self) {
         *self.0.compressed_bytes.lock() = None;
+        *self.0.abridgement.lock() = None;
     }
 
     fn get_compressed_bytes(&self) -> MappedMutexGuard<'_, Box<[u8]>> {
@@ -39,13 +40,13 @@ impl Bundle {
     }
 }
 
-/// Writes a packed bundle as an array, and the frame of any other as a byte string.
+/// Writes a packed or coded bundle as an array, and the frame of any other as a byte string.
 pub fn encode<C, W: Write>(
     bundle: &Bundle,
     encoder: &mut Encoder<W>,
     _: &mut C,
 ) -> Result<(), EncodeError<W::Error>> {
-    if bundle.0.packed_payload.is_some() {
+    if bundle.0.payload.is_some() {
         return encoder
             .encode((bundle.get_fields(), bundle.0.signature))?
             .ok();
@@ -86,7 +87,7 @@ pub fn decode<C>(decoder: &mut Decoder, _: &mut C) -> Result<Bundle, DecodeError
 
 /// Returns the length of the result of [`encode`].
 pub fn cbor_len<C>(bundle: &Bundle, context: &mut C) -> usize {
-    if bundle.0.packed_payload.is_some() {
+    if bundle.0.payload.is_some() {
         return (bundle.get_fields(), bundle.0.signature).cbor_len(context);
     }
     <&ByteSlice>::from(&bundle.get_compressed_bytes()[..]).cbor_len(context)

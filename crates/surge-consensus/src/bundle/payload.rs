@@ -1,4 +1,4 @@
-//! The two forms in which an origin signs a bundle's transactions.
+//! The forms in which an origin signs a bundle's transactions.
 
 use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
@@ -11,12 +11,22 @@ use super::zstandard::{Decompressed, FRAME_MAGIC, decompress_bytes};
 use super::{MAX_BUNDLE_BYTES, MAX_BUNDLE_TRANSACTIONS};
 
 const COMPRESSION_LEVEL: i32 = 6;
+/// A coded payload is a map with this one key.
+const CODED_KEY: u8 = 0;
+const CODED_HEAD_BYTES: usize = 2;
 const MAX_CONTENT_BYTES: usize = 2 * MAX_BUNDLE_BYTES;
 
 pub(super) enum Payload<'a> {
     Plain(Vec<&'a ByteSlice>),
+    Compressed(PayloadFormat, &'a [u8]),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PayloadFormat {
     /// The result of [`pack_transactions`]. It requires protocol version 2.
-    Packed(&'a [u8]),
+    Packed,
+    /// An encoded [`CodedPayload`](super::coded::CodedPayload). It requires protocol version 5.
+    Coded,
 }
 
 impl<C> Encode<C> for Payload<'_> {
@@ -27,7 +37,10 @@ impl<C> Encode<C> for Payload<'_> {
     ) -> Result<(), encode::Error<W::Error>> {
         match self {
             Self::Plain(transactions) => encoder.encode(transactions)?.ok(),
-            Self::Packed(frame) => encoder.bytes(frame)?.ok(),
+            Self::Compressed(PayloadFormat::Packed, frame) => encoder.bytes(frame)?.ok(),
+            Self::Compressed(PayloadFormat::Coded, bytes) => {
+                encoder.map(1)?.u8(CODED_KEY)?.bytes(bytes)?.ok()
+            }
         }
     }
 }
@@ -36,7 +49,13 @@ impl<C> CborLen<C> for Payload<'_> {
     fn cbor_len(&self, context: &mut C) -> usize {
         match self {
             Self::Plain(transactions) => transactions.cbor_len(context),
-            Self::Packed(frame) => <&ByteSlice>::from(*frame).cbor_len(context),
+            Self::Compressed(format, bytes) => {
+                let head_bytes = match format {
+                    PayloadFormat::Packed => 0,
+                    PayloadFormat::Coded => CODED_HEAD_BYTES,
+                };
+                head_bytes.saturating_add(<&ByteSlice>::from(*bytes).cbor_len(context))
+            }
         }
     }
 }
@@ -44,7 +63,13 @@ impl<C> CborLen<C> for Payload<'_> {
 impl<'a, 'input: 'a, C> Decode<'input, C> for Payload<'a> {
     fn decode(decoder: &mut Decoder<'input>, _: &mut C) -> Result<Self, decode::Error> {
         Ok(match decoder.datatype()? {
-            Type::Bytes => Self::Packed(decoder.bytes()?),
+            Type::Bytes => Self::Compressed(PayloadFormat::Packed, decoder.bytes()?),
+            Type::Map => {
+                // The bundle's check for a canonical encoding rejects any other length or key.
+                decoder.map()?;
+                decoder.u8()?;
+                Self::Compressed(PayloadFormat::Coded, decoder.bytes()?)
+            }
             _ => Self::Plain(decoder.decode()?),
         })
     }
@@ -66,20 +91,17 @@ pub(super) fn pack_transactions(transactions: &[Bytes]) -> Option<Box<[u8]>> {
     }
     let mut content = codec::encode::<ByteSlice>(streams.structure[..].into());
     content.extend(streams.strings);
-    let (frame, concatenation) = (compress_bytes(&content), transactions.concat());
-    // A bundle's validity must not depend on the version of its origin's compressor.
-    let expected = Decompressed {
-        content,
-        is_conforming: true,
-    };
-    if decompress_bytes(&frame, MAX_CONTENT_BYTES) != Some(expected) {
-        return Some(concatenation.into());
-    }
-    Some(if frame.len() < concatenation.len() {
-        frame
-    } else {
-        concatenation.into()
-    })
+    let concatenation = transactions.concat();
+    let frame = compress_verified(&content).filter(|frame| frame.len() < concatenation.len());
+    Some(frame.unwrap_or(concatenation.into()))
+}
+
+/// Returns `content` as a conforming frame, unless the compressor has produced another. A bundle's
+/// validity must not depend on the version of its origin's compressor.
+pub(super) fn compress_verified(content: &[u8]) -> Option<Box<[u8]>> {
+    let frame = compress_bytes(content);
+    let result = decompress_bytes(&frame, MAX_CONTENT_BYTES)?;
+    (result.is_conforming && result.content == content).then_some(frame)
 }
 
 /// Inverts [`pack_transactions`], and also returns whether `frame` is conforming.

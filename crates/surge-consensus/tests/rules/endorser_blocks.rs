@@ -327,3 +327,31 @@ fn a_selection_stands_in_only_for_the_same_transactions_on_the_same_state() {
         );
     }
 }
+
+#[test]
+fn coded_bundle_needs_version_5() {
+    for version in [ProtocolVersion::V4, ProtocolVersion::V5] {
+        let network = create_versioned_network(ChainRule::Pipelined, version);
+        let bundle =
+            network.create_coded_bundle(0, &[network.create_payment(0)], &Default::default());
+        let (data, block) = (
+            surge_consensus::testing::select_bundles(vec![bundle]),
+            &network.genesis_block,
+        );
+        let (context, reference) = (block.praos.context(), data.get_reference());
+        let result = validate_endorser_block(
+            &network.config,
+            context,
+            &block.ledger,
+            0,
+            &reference,
+            &data,
+        );
+        match version {
+            ProtocolVersion::V4 => {
+                assert_error!(result, EbError::CodedBundle(_));
+            }
+            _ => drop(result.unwrap()),
+        }
+    }
+}

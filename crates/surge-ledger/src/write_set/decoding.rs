@@ -11,7 +11,7 @@ use super::{MAX_SEGMENT_TRANSACTION_BYTES, TransactionWrites, hash_writes};
 use crate::{Coin, Credential, Output, OutputReference, TransactionId};
 
 /// Bound on a segment after decompression.
-const MAX_SEGMENT_BYTES: usize = 4 * MAX_SEGMENT_TRANSACTION_BYTES as usize;
+const MAX_SEGMENT_BYTES: usize = 2 * MAX_SEGMENT_TRANSACTION_BYTES as usize;
 /// Bound on the inputs plus the outputs of a segment. Each takes over 32 bytes of its transaction.
 const MAX_SEGMENT_ITEM_COUNT: usize = MAX_SEGMENT_TRANSACTION_BYTES as usize / 32;
 /// Most ids that are tried for one prefix. An input with another id needs the full form.

@@ -15,7 +15,7 @@ pub use self::encoding::{WriteSetForm, encode_write_set};
 use crate::{Coin, EncodedOutput, Output, OutputReference, TransactionId, VerifiedTransaction};
 
 /// Most bytes of the transactions that one segment describes.
-pub const MAX_SEGMENT_TRANSACTION_BYTES: u64 = 256_000;
+pub const MAX_SEGMENT_TRANSACTION_BYTES: u64 = 512_000;
 
 /// What one transaction reads and writes.
 #[derive(Encode)]

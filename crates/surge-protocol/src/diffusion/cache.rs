@@ -119,7 +119,7 @@ impl BundleCache {
             .filter(|verified| verified.bundle.hash() == hash)
     }
 
-    /// Returns a bundle that an outline refers to.
+    /// Returns a bundle that an outline, or a request for its strings, refers to.
     pub fn find_body_source(&self, id: ShortId) -> Option<Bundle> {
         let cached = self.get_by_id(id).cloned();
         let verified = cached.or_else(|| self.partly_committed.get(&id)?.upgrade())?;
@@ -132,6 +132,7 @@ impl BundleCache {
         now: Timestamp,
         bundle: Arc<VerifiedBundle>,
         evict_at: Timestamp,
+        unresolved_bytes: u32,
     ) {
         let id = bundle.bundle.hash().into();
         self.entries.entry(id).or_insert_with(|| {
@@ -140,7 +141,8 @@ impl BundleCache {
             if bundle.bundle.is_urgent() {
                 self.urgent_hashes.push(bundle.bundle.hash());
             }
-            let charge = compute_charge(&bundle);
+            let charge = compute_charge(&bundle, unresolved_bytes);
+            self.origins.record_overhead(unresolved_bytes.into());
             let is_prepaid = self.origins.record_arrival(&bundle.bundle, charge);
             self.evictions
                 .entry(round_up_to_second(evict_at))

@@ -1,8 +1,8 @@
 //! The wire messages of diffusion.
 
 use bytes::Bytes;
-use minicbor::{CborLen, Decode, Encode};
-use surge_consensus::{Bundle, BundleHash};
+use minicbor::{CborLen, Decode, Encode, bytes::ByteVec};
+use surge_consensus::{AbridgedBundle, Bitmap, Bundle, BundleHash};
 use surge_crypto::Hash32;
 use surge_ledger::WriteSetForm;
 
@@ -80,9 +80,44 @@ pub enum DiffusionMessage {
     /// Whether the sender paces the receiver as an origin. Sent when that changes.
     #[n(11)]
     Paced(#[n(0)] bool),
+    /// Replaces [`Self::Bundle`] for a bundle with shared strings, unless it is requested as history.
+    #[n(12)]
+    AbridgedBundle(#[n(0)] AbridgedBundle),
+    #[n(13)]
+    GetStrings(#[n(0)] StringRequest),
+    #[n(14)]
+    Strings(#[n(0)] ShortId, #[n(1)] Vec<ByteVec>),
     /// Shares the packet of an inventory. Its delay shows the queue in front of the receiver's downlink.
     #[n(15)]
     SendTime(#[n(0)] ClockReading),
+}
+
+/// Asks the sender of an abridged bundle for some of its shared strings.
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
+pub struct StringRequest {
+    #[n(0)]
+    pub id: ShortId,
+    #[n(1)]
+    pub indexes: Bitmap,
+    #[n(2)]
+    pub priority: Priority,
+    /// Present if a manifest names the bundle, which may then be read from disk.
+    #[n(3)]
+    pub hash: Option<BundleHash>,
+}
+
+impl StringRequest {
+    pub fn create_reply(&self, bundle: &Bundle) -> DiffusionMessage {
+        let strings = bundle.list_shared_strings();
+        let requested = self
+            .indexes
+            .iter_ones()
+            .map_while(|index| strings.get(index));
+        DiffusionMessage::Strings(
+            self.id,
+            requested.map(|string| string.to_vec().into()).collect(),
+        )
+    }
 }
 
 /// Changes the origins whose new bundles the receiver pushes instead of offering them.
@@ -105,11 +140,14 @@ impl crate::VersionedMessage for DiffusionMessage {
     fn get_min_version(&self) -> WireVersion {
         match self {
             Self::Bundle(bundle)
-                if bundle.queue_report().is_some() || bundle.has_plutus_v1_witness() =>
+                if bundle.is_coded()
+                    || bundle.queue_report().is_some()
+                    || bundle.has_plutus_v1_witness() =>
             {
                 WireVersion::V6
             }
             Self::Snapshot(_) | Self::SubscribeToOrigins(_) | Self::Paced(_) => WireVersion::V6,
+            Self::AbridgedBundle(_) | Self::GetStrings(_) | Self::Strings(..) => WireVersion::V6,
             Self::SendTime(_) => WireVersion::V6,
             Self::Chunks(_, ChunkMessage::Subscribe) => WireVersion::V6,
             _ => WireVersion::V5,
@@ -123,13 +161,16 @@ impl crate::requests::Reply for DiffusionMessage {
     }
 
     fn is_bundle(&self) -> bool {
-        matches!(self, Self::Bundle(_))
+        matches!(
+            self,
+            Self::Bundle(_) | Self::AbridgedBundle(_) | Self::Strings(..)
+        )
     }
 
     fn estimate_size(&self) -> u64 {
         match self {
             // The encoded length of a bundle would compress it.
-            Self::Bundle(bundle) => bundle.size().into(),
+            Self::Bundle(bundle) if !bundle.is_packed() => bundle.size().into(),
             other => minicbor::len(other) as u64,
         }
     }
@@ -176,11 +217,18 @@ pub enum ChunkMessage {
 }
 
 impl DiffusionMessage {
+    /// Returns the smallest message that carries `bundle` to a peer with a recent dictionary.
+    pub fn from_bundle(bundle: &Bundle) -> Self {
+        (bundle.abridge()).map_or_else(|| Self::Bundle(bundle.clone()), Self::AbridgedBundle)
+    }
+
     /// Returns whether the message carries an item that can be requested.
     pub fn is_data(&self) -> bool {
         matches!(
             self,
             Self::Bundle(_)
+                | Self::AbridgedBundle(_)
+                | Self::Strings(..)
                 | Self::Segment { .. }
                 | Self::Snapshot(SnapshotMessage::Part(..))
                 | Self::Chunks(_, ChunkMessage::Data { .. })
@@ -190,7 +238,8 @@ impl DiffusionMessage {
     /// Label under which metrics and reports count this message's bytes.
     pub fn kind(&self) -> &'static str {
         match self {
-            Self::Bundle(_) => "bundle",
+            Self::Bundle(_) | Self::AbridgedBundle(_) => "bundle",
+            Self::GetStrings(_) | Self::Strings(..) => "bundle_repair",
             Self::Subscribe { .. }
             | Self::Inventory { .. }
             | Self::SendTime(_)

@@ -8,6 +8,7 @@ pub(super) struct Counters {
     pub received_bundle_count: u64,
     pub fresh_bundle_count: u64,
     pub fresh_bundle_age_ms: u64,
+    pub dictionary_bytes: u64,
 }
 
 impl Diffusion {
@@ -19,6 +20,12 @@ impl Diffusion {
             fresh_bundles_total: self.counters.fresh_bundle_count,
             /// Sum of the times from the slot of a fresh bundle until it was verified
             fresh_bundle_age_ms_total: self.counters.fresh_bundle_age_ms,
+            /// Memory of the strings of recent blocks
+            dictionary_bytes: self.counters.dictionary_bytes,
+            /// Received bundles with shared strings that the dictionary lacked
+            repaired_bundles_total: self.repairs.started_count,
+            /// Shared strings received for those bundles
+            repair_bytes_total: self.repairs.string_bytes,
             /// Certified EBs fetched as write sets, ahead of their bundles
             write_sets_total: self.downloader.write_set_count,
             /// Bundles received for blocks that were already applied

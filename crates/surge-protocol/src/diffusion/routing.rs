@@ -86,12 +86,25 @@ impl Diffusion {
                 let request = PeerRequest::Segment(key, form);
                 server.handle_request(effects, mesh, downloader, peer, priority, request);
             }
-            DiffusionMessage::Bundle(bundle) => self.handle_bundle(effects, peer, bundle),
+            DiffusionMessage::GetStrings(request) => {
+                let (priority, request) = (request.priority, PeerRequest::Strings(request));
+                server.handle_request(effects, mesh, downloader, peer, priority, request);
+            }
+            DiffusionMessage::Bundle(bundle) => self.handle_complete_bundle(effects, peer, bundle),
+            DiffusionMessage::AbridgedBundle(abridged) => {
+                self.handle_abridged_bundle(effects, peer, abridged)
+            }
+            DiffusionMessage::Strings(id, strings) => {
+                self.handle_strings(effects, peer, id, &strings)
+            }
             DiffusionMessage::BundlesUnavailable(mut ids) => {
                 ids.sort_unstable();
                 scheduler.fail_requests(peer, |key| {
                     key.get_short_id()
                         .is_some_and(|id| ids.binary_search(&id).is_ok())
+                });
+                self.fail_repairs(now, |sender, refused| {
+                    sender == id && ids.binary_search(&refused).is_ok()
                 });
             }
             DiffusionMessage::Segment { key, form, bytes } => {
@@ -133,7 +146,7 @@ impl Diffusion {
                 self.failed_reads.keys.extend(unread_keys);
                 for verified in bundles {
                     if self.downloader.is_bundle_missing(verified.bundle.hash()) {
-                        self.accept_bundle(effects, verified);
+                        self.accept_bundle(effects, verified, 0);
                     }
                 }
             }
@@ -155,6 +168,9 @@ impl Diffusion {
             DiffusionJobResult::ObjectDecoded(key, result) => {
                 downloader.chunks.finish_entry(effects.now, key, result);
                 downloader.report_object(effects, key);
+            }
+            DiffusionJobResult::Dictionary(result) => {
+                self.dictionary.handle_job_result(effects, result)
             }
             DiffusionJobResult::Snapshot(result) => self.handle_snapshot_job(effects, *result),
         }

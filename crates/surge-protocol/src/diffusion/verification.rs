@@ -21,6 +21,8 @@ const MAX_PACED_RELAY_AGE: Duration = Duration::from_secs(8);
 pub(super) struct Verification {
     job: JobId,
     size: u32,
+    /// See [`Bundle::count_unresolved_bytes`].
+    unresolved_bytes: u32,
     sender: PeerId,
     pub holders: PeerSet,
     /// The peer that becomes the source of its origin, if the bundle is valid.
@@ -39,14 +41,46 @@ impl Diffusion {
         let (mesh, cache) = (&mut self.scheduler.mesh, &self.downloader.cache);
         (self.gossip).publish_bundle(effects, mesh, cache, &verified.bundle);
         self.downloader.store_bundle(&verified.bundle);
-        self.accept_bundle(effects, verified);
+        self.accept_bundle(effects, verified, 0);
     }
 
-    pub(super) fn handle_bundle(&mut self, effects: &mut Effects, peer: PeerIndex, bundle: Bundle) {
-        let (now, hash, size) = (effects.now, bundle.hash(), bundle.compressed_size());
+    /// Handles a bundle that has arrived with all its shared strings, which only history needs.
+    pub(super) fn handle_complete_bundle(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerIndex,
+        bundle: Bundle,
+    ) {
+        let (size, key) = (
+            bundle.compressed_size(),
+            RequestKey::Bundle(bundle.hash().into()),
+        );
+        let request = self.scheduler.get_request(key, peer);
+        let mut unresolved_bytes = 0;
+        if bundle.is_coded() && request.is_none_or(|request| request.priority != Priority::History)
+        {
+            unresolved_bytes = bundle.count_unresolved_bytes(&effects.dictionary);
+            let excess_bytes = size.saturating_sub((bundle.size() + unresolved_bytes).into());
+            self.scheduler
+                .mesh
+                .record_waste(effects.now, peer, excess_bytes);
+        }
+        self.handle_bundle(effects, peer, bundle, size, unresolved_bytes);
+    }
+
+    /// Handles the last message about `bundle`, which had `size` bytes.
+    pub(super) fn handle_bundle(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerIndex,
+        bundle: Bundle,
+        size: u64,
+        unresolved_bytes: u32,
+    ) {
+        let (now, hash) = (effects.now, bundle.hash());
         let id = ShortId::from(hash);
         // The second term bounds the decompression of useless bundles.
-        let waste_bytes = size.max((bundle.size() / Bundle::MAX_EXPANSION).into());
+        let waste_bytes = size.max((bundle.size() + unresolved_bytes).div_ceil(2).into());
         if self.is_premature(now, &bundle) {
             return self
                 .scheduler
@@ -98,6 +132,7 @@ impl Diffusion {
             Verification {
                 job,
                 size,
+                unresolved_bytes,
                 sender,
                 holders,
                 source,
@@ -132,6 +167,7 @@ impl Diffusion {
             sender,
             holders,
             source,
+            unresolved_bytes,
             ..
         }) = self.verifications.remove(&hash)
         else {
@@ -164,7 +200,7 @@ impl Diffusion {
                 (self.gossip).relay_bundle(effects, mesh, cache, bundle, holders, source);
             }
         }
-        self.accept_bundle(effects, verified);
+        self.accept_bundle(effects, verified, unresolved_bytes);
     }
 
     /// Stops fetching the bundle `id` unless an EB needs it.
@@ -175,20 +211,37 @@ impl Diffusion {
             .remove_holders(id, self.scheduler.mesh.members());
     }
 
-    /// Hands a verified and stored bundle to the cache, the EBs that need it and the mempool.
-    pub(super) fn accept_bundle(&mut self, effects: &mut Effects, verified: Arc<VerifiedBundle>) {
+    /// Hands a verified and stored bundle to the cache, the EBs that need it and the mempool. Its
+    /// origin and those EBs also pay for its `unresolved_bytes`.
+    pub(super) fn accept_bundle(
+        &mut self,
+        effects: &mut Effects,
+        verified: Arc<VerifiedBundle>,
+        unresolved_bytes: u32,
+    ) {
         let (now, bundle) = (effects.now, &verified.bundle);
         let sealed_at = self.config.get_slot_start(bundle.slot()).min(now);
         let evict_at = sealed_at + Duration::from_millis(self.config.lane.bundle_lifetime_ms);
         self.mark_known(now, bundle.hash().into());
         // History arrives as fast as the disk or the link allows, and its EB holds it while it is needed.
         if !self.downloader.is_history(bundle.hash()) {
-            (self.downloader.cache).insert_bundle(now, verified.clone(), evict_at);
+            (self.downloader.cache).insert_bundle(
+                now,
+                verified.clone(),
+                evict_at,
+                unresolved_bytes,
+            );
         }
         if self.is_fresh(now, bundle) {
             self.downloader
                 .events
                 .push_back(DiffusionEvent::Bundle(verified.clone()));
+        }
+        if unresolved_bytes > 0 {
+            self.downloader
+                .record_unresolved_bytes(effects, bundle.hash(), unresolved_bytes);
+            let event = DiffusionEvent::UnresolvedStrings(bundle.clone(), unresolved_bytes);
+            self.downloader.events.push_back(event);
         }
         self.downloader.add_to_assemblies(effects, &verified);
     }

@@ -244,11 +244,16 @@ impl Endorsement {
         }
     }
 
-    /// Records that the node holds `bundle` and serves it to its peers.
-    pub fn record_bundle(&mut self, now: Timestamp, bundle: &Bundle) {
+    /// Records that the node holds `bundle` and serves it to its peers. The burst limit also counts its
+    /// `unresolved_bytes`, which the node has downloaded beyond its size.
+    pub fn record_bundle(&mut self, now: Timestamp, bundle: &Bundle, unresolved_bytes: u32) {
         let slot = self.config.get_slot(now);
-        self.traffic
-            .record_arrival(&self.config, slot, bundle.hash(), bundle.size());
+        self.traffic.record_arrival(
+            &self.config,
+            slot,
+            bundle.hash(),
+            bundle.size() + unresolved_bytes,
+        );
     }
 
     /// Records a verified certificate.

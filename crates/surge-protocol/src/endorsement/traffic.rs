@@ -65,6 +65,7 @@ impl LinkQueue {
 #[derive(Clone, Copy, Debug)]
 struct BundleRecord {
     arrival_slot: Slot,
+    /// Includes the shared strings that this node had to download.
     size: u32,
     is_charged: bool,
 }
@@ -93,11 +94,12 @@ impl TrafficModel {
             self.bundles
                 .retain(|_, record| record.arrival_slot + lifetime_slots >= slot);
         }
-        self.bundles.entry(hash).or_insert(BundleRecord {
+        let record = self.bundles.entry(hash).or_insert(BundleRecord {
             arrival_slot: slot,
             size,
             is_charged: false,
         });
+        record.size = record.size.max(size);
     }
 
     /// Returns `queue` plus the manifest and the unpaid bundles of an EB that is announced at `slot`.
@@ -116,7 +118,10 @@ impl TrafficModel {
             if !is_paid(&entry.bundle) && added.insert(entry.bundle) {
                 let record = self.bundles.get(&entry.bundle);
                 let start_slot = record.map_or(slot, |record| record.arrival_slot.min(slot));
-                queue.add_bytes(start_slot, entry.bundle_bytes);
+                let size = record
+                    .map_or(0, |record| record.size)
+                    .max(entry.bundle_bytes);
+                queue.add_bytes(start_slot, size);
             }
         }
         queue.compact_entries(config, parameters, slot);

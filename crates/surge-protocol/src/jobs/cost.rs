@@ -17,6 +17,9 @@ pub const COMMIT_TRANSACTION: Duration = Duration::from_nanos(300);
 pub const HASH_POSITIONS: Duration = Duration::from_micros(5);
 /// Expanding, hashing and applying one transaction of a write set.
 pub const APPLY_WRITES: Duration = Duration::from_micros(15);
+/// Finding, hashing and sorting the strings of a transaction, and copying a part of the dictionary.
+pub const ADD_STRINGS: Duration = Duration::from_micros(2);
+pub const COPY_DICTIONARY_KILOBYTE: Duration = Duration::from_nanos(700);
 /// Computing a write set segment from stored bundles.
 pub const ENCODE_SEGMENT: Duration = Duration::from_millis(3);
 /// Flattening a UTxO set of half a million outputs, and hashing its chunks.

@@ -181,17 +181,23 @@ impl Bundler {
                         .map(|transaction| transaction.bytes().clone()),
                 );
                 let transaction_bytes: u64 = encodings.iter().map(|bytes| bytes.len() as u64).sum();
-                let bundle = Bundle::sign_for_version(
-                    config,
-                    version,
-                    &self.node_key,
-                    config.get_slot(effects.now),
-                    BundleMarks {
-                        is_urgent: class_index == BundleClass::Urgent as usize,
-                        queue_report: self.queue_report,
-                    },
-                    encodings,
-                );
+                let (key, slot) = (&self.node_key, config.get_slot(effects.now));
+                let marks = BundleMarks {
+                    is_urgent: class_index == BundleClass::Urgent as usize,
+                    queue_report: self.queue_report,
+                };
+                let bundle = match effects.limits.diffusion.dictionary_retention {
+                    Some(_) => Bundle::sign_with_dictionary(
+                        config,
+                        version,
+                        key,
+                        slot,
+                        marks,
+                        encodings,
+                        &effects.dictionary,
+                    ),
+                    None => Bundle::sign_for_version(config, version, key, slot, marks, encodings),
+                };
                 self.bundled_bytes += transaction_bytes;
                 let window_bytes = effects.limits.mempool.release_bytes_per_s as f64;
                 self.compression

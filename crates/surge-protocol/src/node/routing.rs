@@ -310,8 +310,11 @@ impl Node {
         match event {
             DiffusionEvent::Bundle(bundle) => {
                 self.endorsement
-                    .record_bundle(self.effects.now, &bundle.bundle);
+                    .record_bundle(self.effects.now, &bundle.bundle, 0);
                 self.mempool.add_bundle(&mut self.effects, bundle);
+            }
+            DiffusionEvent::UnresolvedStrings(bundle, bytes) => {
+                (self.endorsement).record_bundle(self.effects.now, &bundle, bytes)
             }
             DiffusionEvent::Progress => {
                 self.chain.handle_data_progress();

@@ -1,7 +1,7 @@
 //! The names by which items are offered, requested and refused.
 
 use minicbor::{CborLen, Decode, Encode};
-use surge_consensus::{Bundle, BundleHash, EbHash, MAX_BUNDLE_BYTES};
+use surge_consensus::{Bundle, BundleHash, EbHash, HashPrefix, MAX_BUNDLE_BYTES};
 use surge_crypto::{Hash32, ed25519};
 
 use crate::ObjectKey;
@@ -22,6 +22,12 @@ pub struct ShortId(#[n(0)] pub u64);
 impl From<BundleHash> for ShortId {
     fn from(hash: BundleHash) -> Self {
         Self(read_prefix(&hash.0.0) >> 24)
+    }
+}
+
+impl From<HashPrefix> for ShortId {
+    fn from(prefix: HashPrefix) -> Self {
+        Self(u64::from_be_bytes(prefix) >> 24)
     }
 }
 

@@ -389,6 +389,38 @@ fn burst_limit_counts_a_bundle_from_its_arrival() {
     }
 }
 
+/// The origin declares a small size, and refers to strings that no block has.
+#[test]
+fn burst_limit_counts_the_shared_strings_that_the_voter_lacks() {
+    let create_data = |harness: &Harness| {
+        let network = &harness.network;
+        let payments = Vec::from_iter((0..200).map(|index| network.create_payment(index)));
+        let dictionary = surge_consensus::testing::create_dictionary(&payments);
+        let groups = payments.chunks(20);
+        let bundles = groups.map(|group| network.create_coded_bundle(0, group, &dictionary));
+        surge_consensus::testing::select_bundles(bundles.collect())
+    };
+    let data = create_data(&Harness::new(ChainRule::Pipelined));
+    let unresolved_bytes: u32 = (data.bundles.iter())
+        .map(|verified| verified.bundle.count_unresolved_bytes(&Default::default()))
+        .sum();
+    assert!(unresolved_bytes > 0);
+    let total_bytes = data.get_reference().referenced_bytes() + u64::from(unresolved_bytes);
+    for (burst_bytes, expected_vote_count) in [(total_bytes, 1), (total_bytes - 1, 0)] {
+        let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+            genesis.parameters.budget_burst_bytes = burst_bytes;
+        });
+        let block = harness.forge_announcement(&create_data(&harness), None);
+        harness.send_block(&block);
+        harness.run_for_ms(PAST_DEADLINE_MS);
+        assert_eq!(harness.votes.len() as u64, expected_vote_count);
+        assert_eq!(
+            count_abstentions(&harness, "over_burst_limit"),
+            1 - expected_vote_count
+        );
+    }
+}
+
 #[test]
 fn burst_limit_counts_the_manifest() {
     let create_data = |harness: &Harness| harness.create_endorser_block(0..200);

@@ -114,6 +114,8 @@ impl Behavior for DataWithholding {
                 false
             }
             DiffusionMessage::Bundle(_)
+            | DiffusionMessage::AbridgedBundle(_)
+            | DiffusionMessage::Strings(..)
             | DiffusionMessage::Segment { .. }
             | DiffusionMessage::Chunks(_, ChunkMessage::Data { .. } | ChunkMessage::Outline(_)) => {
                 true

@@ -5,6 +5,7 @@ mod block_relay;
 mod checkpoint_sync;
 mod checkpoints;
 mod determinism;
+mod dictionary;
 mod exchange;
 mod faults;
 mod fee_war;

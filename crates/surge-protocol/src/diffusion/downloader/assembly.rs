@@ -11,7 +11,7 @@ use surge_consensus::{
 use surge_ledger::Slot;
 
 use super::{Downloader, sources::Sources, write_sets::WriteSetDownload};
-use crate::diffusion::{DiffusionEvent, DiffusionJobResult, EbStatus};
+use crate::diffusion::{DiffusionEvent, DiffusionJobResult, EbStatus, ShortId};
 use crate::{Effects, Job, JobPriority, Object, ObjectKey, Priority, cost, store::restore_bundle};
 
 type BundleSizes = IndexMap<BundleHash, u32, RandomState>;
@@ -39,6 +39,8 @@ pub(super) struct Collection {
     found: HashMap<BundleHash, Arc<VerifiedBundle>>,
     /// The size that the manifest declares for each bundle that has not arrived.
     pub missing: BundleSizes,
+    /// The shared strings that the arrived bundles have needed beyond their declared sizes.
+    unresolved_bytes: u64,
     pub sources: Sources,
     pub is_disk_checked: bool,
     /// Whether a bundle of a paced origin has arrived while the EB was speculative.
@@ -82,7 +84,7 @@ impl Collection {
     }
 
     fn count_missing_bytes(&self) -> u64 {
-        self.missing.values().copied().map(u64::from).sum()
+        self.unresolved_bytes + self.missing.values().copied().map(u64::from).sum::<u64>()
     }
 
     fn build_data(&self) -> EbData {
@@ -129,6 +131,25 @@ impl Downloader {
                 _ => None,
             });
         lists.collect()
+    }
+
+    /// Returns the hash of the bundle `id`, if `eb` lacks it.
+    pub fn find_missing_hash(&mut self, eb: &EbReference, id: ShortId) -> Option<BundleHash> {
+        let mut hashes = self.get_collection(eb)?.missing.keys().copied();
+        hashes.find(|&hash| id == hash.into())
+    }
+
+    /// Counts the shared strings of the bundle `hash` as unseen data of the EBs that lack it.
+    pub fn record_unresolved_bytes(&mut self, effects: &Effects, hash: BundleHash, bytes: u32) {
+        for eb in Vec::from_iter(self.iter_waiting_ebs(hash)) {
+            if self.is_speculative(effects, &eb) {
+                self.speculation_allowance
+                    .record_request(effects.now, bytes.into());
+            }
+            if let Some(collection) = self.get_collection(&eb) {
+                collection.unresolved_bytes += u64::from(bytes);
+            }
+        }
     }
 
     pub fn is_bundle_missing(&self, hash: BundleHash) -> bool {
@@ -300,6 +321,7 @@ impl Downloader {
             manifest,
             found,
             missing,
+            unresolved_bytes: 0,
             sources: Sources::default(),
             is_disk_checked: false,
             has_paced_origin: false,

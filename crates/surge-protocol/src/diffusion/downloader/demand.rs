@@ -142,7 +142,7 @@ impl Downloader {
             if self.cache.get_by_hash(verified.bundle.hash()).is_none() {
                 self.store_bundle(&verified.bundle);
                 self.cache
-                    .insert_bundle(effects.now, verified.clone(), effects.now);
+                    .insert_bundle(effects.now, verified.clone(), effects.now, 0);
             }
             self.cache
                 .reference_bundle(effects.now, verified.bundle.hash());

@@ -45,7 +45,7 @@ impl PushedBundle {
                 effects,
                 peer,
                 Priority::Uncertified,
-                DiffusionMessage::Bundle(self.bundle.clone()),
+                DiffusionMessage::from_bundle(&self.bundle),
             );
             self.targets.insert(peer);
         }

@@ -132,7 +132,7 @@ impl Subscribers {
                     effects,
                     index,
                     priority,
-                    DiffusionMessage::Bundle(bundle.clone()),
+                    DiffusionMessage::from_bundle(bundle),
                 )
             {
                 targets.insert(index);

@@ -7,9 +7,14 @@ use surge_consensus::{Bundle, BundleHash};
 use surge_ledger::{WriteSetForm, encode_write_set, restore_transaction};
 
 use self::segment_cache::SegmentCache;
-use super::{DiffusionJobResult, DiffusionMessage, SegmentKey, ShortId, downloader::Downloader};
+use super::{
+    DiffusionJobResult, DiffusionMessage, SegmentKey, ShortId, StringRequest,
+    downloader::Downloader,
+};
 use crate::requests::{MAX_PENDING_REQUESTS, Mesh, PeerIndex};
-use crate::{Effects, Job, JobPriority, Object, ObjectKey, PeerId, Priority, Store, cost};
+use crate::{
+    Effects, Job, JobContext, JobPriority, Object, ObjectKey, PeerId, Priority, Store, cost,
+};
 
 /// Charged to a peer's overhead allowance for each disk read that finds nothing.
 pub(super) const FAILED_READ_CHARGE_BYTES: u64 = 128;
@@ -29,6 +34,7 @@ pub struct StoredReplies {
 pub(super) enum PeerRequest {
     BundlesById(Vec<ShortId>),
     BundlesByHash(Vec<BundleHash>),
+    Strings(StringRequest),
     Segment(SegmentKey, WriteSetForm),
 }
 
@@ -60,15 +66,17 @@ impl RequestServer {
                 replies,
             })
         };
+        // No dictionary has the strings of old bundles.
+        let create_message = move |bundle: &Bundle| match priority {
+            Priority::History => DiffusionMessage::Bundle(bundle.clone()),
+            _ => DiffusionMessage::from_bundle(bundle),
+        };
         let mut replies = Vec::new();
         match request {
             PeerRequest::BundlesById(ids) => {
                 for id in ids.into_iter().take(MAX_PENDING_REQUESTS) {
                     let cached = downloader.cache.get_by_id(id);
-                    replies.push((
-                        id,
-                        cached.map(|verified| DiffusionMessage::Bundle(verified.bundle.clone())),
-                    ));
+                    replies.push((id, cached.map(|verified| create_message(&verified.bundle))));
                 }
             }
             PeerRequest::BundlesByHash(hashes) => {
@@ -80,8 +88,7 @@ impl RequestServer {
                     } else {
                         replies.push((
                             hash.into(),
-                            cached
-                                .map(|verified| DiffusionMessage::Bundle(verified.bundle.clone())),
+                            cached.map(|verified| create_message(&verified.bundle)),
                         ));
                     }
                 }
@@ -95,11 +102,37 @@ impl RequestServer {
                             let read_reply = |hash: BundleHash| {
                                 (
                                     hash.into(),
-                                    read_bundle(context.store, hash).map(DiffusionMessage::Bundle),
+                                    read_bundle(context.store, hash)
+                                        .as_ref()
+                                        .map(create_message),
                                 )
                             };
                             create_result(uncached.into_iter().map(read_reply).collect())
                         },
+                    ));
+                }
+            }
+            PeerRequest::Strings(request) => {
+                let cached = downloader.cache.find_body_source(request.id);
+                let stored_hash = request
+                    .hash
+                    .filter(|_| cached.is_none() && mesh[index].try_begin_read());
+                if let Some(hash) = stored_hash {
+                    let read_reply = move |context: &JobContext| {
+                        let reply = read_bundle(context.store, hash)
+                            .map(|bundle| request.create_reply(&bundle));
+                        create_result(vec![(request.id, reply)])
+                    };
+                    effects.spawn(Job::new(
+                        "serve_bundles",
+                        job_priority,
+                        cost::READ_RECORD,
+                        read_reply,
+                    ));
+                } else {
+                    replies.push((
+                        request.id,
+                        cached.map(|bundle| request.create_reply(&bundle)),
                     ));
                 }
             }

@@ -5,6 +5,7 @@ mod endorser_blocks;
 mod manifests;
 mod network;
 mod outlines;
+mod repair;
 mod sharing;
 mod subscriptions;
 mod timeouts;

@@ -61,7 +61,7 @@ impl BundledBlock {
         for node in &mut network.nodes[node_indexes] {
             for bundle in &self.bundles[bundle_indexes.clone()] {
                 node.diffusion
-                    .accept_bundle(&mut node.effects, bundle.clone());
+                    .accept_bundle(&mut node.effects, bundle.clone(), 0);
             }
         }
     }

@@ -97,7 +97,7 @@ fn reference_without_a_certificate_only_postpones_the_debt() {
 fn count_accepted_bytes(is_certified: bool) -> i64 {
     let mut network = Network::new(2);
     let (paced, other) = (network.create_bundle(0, 30), network.create_bundle(1, 30));
-    let (origins, charge) = (get_origins(&mut network), compute_charge(&paced));
+    let (origins, charge) = (get_origins(&mut network), compute_charge(&paced, 0));
     // Without further spam, this debt would be repaid within the test.
     origins.add_debt(&paced.bundle, 3_000_000);
     let mut accepted_bytes = 0;
@@ -195,7 +195,7 @@ fn requested_bundle_of_a_paced_pool_is_charged_although_its_allowance_is_gone() 
     node.receive_message(0, message);
     node.diffusion.handle_tick(&mut node.effects);
     let origins = &mut node.diffusion.downloader.cache.origins;
-    origins.record_arrival(&first.bundle, compute_charge(&first));
+    origins.record_arrival(&first.bundle, compute_charge(&first, 0));
     assert!(!origins.is_admissible(&requested.bundle, false));
     node.receive_message(0, DiffusionMessage::Bundle(requested.bundle.clone()));
     network.run_for_ms(100);
