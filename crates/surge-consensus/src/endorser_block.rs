@@ -91,6 +91,13 @@ impl EbError {
 }
 
 impl EbReference {
+    /// Estimates the referenced bytes with their shared strings. Write sets, outputs and memory grow
+    /// with that, and not with what the budget counts.
+    pub fn estimate_unabridged_bytes(&self) -> u64 {
+        let transaction_bytes = u64::from(self.transaction_bytes).saturating_mul(4) / 5;
+        self.referenced_bytes().max(transaction_bytes)
+    }
+
     /// Checks the declared sizes, which bound the download, against their limits.
     pub fn check_sizes(&self, parameters: &Parameters) -> Result<(), EbError> {
         let (actual, maximum) = (self.referenced_bytes(), parameters.max_eb_bytes);

@@ -322,10 +322,10 @@ impl SnapshotSync {
         diffusion: &Diffusion,
         headers: Vec<Header>,
     ) -> Plan {
-        let (mut referenced_bytes, mut missing_count, mut missing_bytes) = (0, 0, 0);
+        let (mut unabridged_bytes, mut missing_count, mut missing_bytes) = (0, 0, 0);
         for header in &headers {
             match diffusion.get_body(&header.hash()) {
-                Some(body) => referenced_bytes += sum_referenced_bytes(&body),
+                Some(body) => unabridged_bytes += sum_unabridged_bytes(&body),
                 None => {
                     missing_count += 1;
                     missing_bytes += u64::from(header.body_bytes);
@@ -346,8 +346,8 @@ impl SnapshotSync {
                 .max_commit_bytes;
         Plan {
             replay_time: effects.limits.base.compute_transfer_time(missing_bytes)
-                + diffusion.estimate_write_set_time(referenced_bytes),
-            max_output_bytes: (referenced_bytes + unknown_bytes) / 2,
+                + diffusion.estimate_write_set_time(unabridged_bytes),
+            max_output_bytes: (unabridged_bytes + unknown_bytes) / 2,
             targets: targets
                 .take(effects.limits.sync.snapshot_candidate_count)
                 .collect(),
@@ -429,14 +429,14 @@ fn estimate_replay_time(
     let header_rate = HEADER_RATE_FACTOR * effects.limits.chain.headers_per_s;
     Duration::from_millis(1_000 * block_count / header_rate)
         + (effects.limits.base).compute_transfer_time(extrapolate_bytes(|body| body.size().into()))
-        + diffusion.estimate_write_set_time(extrapolate_bytes(sum_referenced_bytes))
+        + diffusion.estimate_write_set_time(extrapolate_bytes(sum_unabridged_bytes))
 }
 
-fn sum_referenced_bytes(body: &BlockBody) -> u64 {
+fn sum_unabridged_bytes(body: &BlockBody) -> u64 {
     (body
         .commits()
         .iter()
-        .map(|commit| commit.announcement.proposal.eb.referenced_bytes()))
+        .map(|commit| commit.announcement.proposal.eb.estimate_unabridged_bytes()))
     .sum()
 }
 

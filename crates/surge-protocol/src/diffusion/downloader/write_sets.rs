@@ -67,7 +67,7 @@ struct ReceivedSegment {
 #[derive(Debug)]
 struct Segment {
     key: SegmentKey,
-    /// Size of the bundles that the segment's entries reference.
+    /// Size of the bundles that the segment's entries reference, with their shared strings.
     bundle_bytes: u64,
     received: Option<ReceivedSegment>,
     was_rejected: bool,
@@ -90,7 +90,8 @@ impl Segment {
 pub(super) struct WriteSetDownload(Vec<Segment>);
 
 impl WriteSetDownload {
-    fn new(manifest: &Manifest) -> Self {
+    fn new(eb: &EbReference, manifest: &Manifest) -> Self {
+        let percent = 100 * eb.estimate_unabridged_bytes() / eb.referenced_bytes().max(1);
         let segments = (0..)
             .zip(manifest.iter_segments())
             .map(|(index, entries)| Segment {
@@ -101,7 +102,9 @@ impl WriteSetDownload {
                 bundle_bytes: entries
                     .iter()
                     .map(|entry| u64::from(entry.bundle_bytes))
-                    .sum(),
+                    .sum::<u64>()
+                    * percent
+                    / 100,
                 received: None,
                 was_rejected: false,
             });
@@ -186,7 +189,7 @@ impl Assembly {
 
     /// Returns whether the write set is smaller than the missing bundles, and not requested yet.
     pub fn prefers_write_set(&self, eb: &EbReference) -> bool {
-        self.count_avoidable_bytes() > u64::from(eb.bundle_bytes) / WRITE_SET_SIZE_RATIO
+        self.count_avoidable_bytes() > eb.estimate_unabridged_bytes() / WRITE_SET_SIZE_RATIO
     }
 
     /// Returns the size of the missing bundles whose download a write set would postpone.
@@ -226,7 +229,7 @@ impl Downloader {
             if assembly.prefers_write_set(eb)
                 && let AssemblyState::Collecting(collection) = &mut assembly.state
             {
-                collection.write_set = Some(WriteSetDownload::new(&collection.manifest));
+                collection.write_set = Some(WriteSetDownload::new(eb, &collection.manifest));
                 postponed_bundles.extend(collection.missing.keys().copied());
                 self.catch_up_deadline = now + CATCH_UP_TIMEOUT;
                 self.write_set_count += 1;
