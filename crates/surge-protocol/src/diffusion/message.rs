@@ -161,10 +161,7 @@ impl crate::requests::Reply for DiffusionMessage {
     }
 
     fn is_bundle(&self) -> bool {
-        matches!(
-            self,
-            Self::Bundle(_) | Self::AbridgedBundle(_) | Self::Strings(..)
-        )
+        matches!(self, Self::Bundle(_) | Self::AbridgedBundle(_))
     }
 
     fn estimate_size(&self) -> u64 {

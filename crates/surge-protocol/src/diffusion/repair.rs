@@ -100,10 +100,15 @@ impl Diffusion {
             self.scheduler
                 .insert_request(now, Request { bytes, ..request });
         }
+        // The rest of the bundle would be wasted if a busy peer refused the strings.
+        let priority = match request.map_or(Priority::Unreferenced, |request| request.priority) {
+            Priority::Unreferenced => Priority::Uncertified,
+            other => other,
+        };
         let message = DiffusionMessage::GetStrings(StringRequest {
             id,
             indexes: repair.requested_indexes.clone(),
-            priority: request.map_or(Priority::Unreferenced, |request| request.priority),
+            priority,
             hash: request.and_then(|request| self.downloader.find_missing_hash(&request.eb?, id)),
         });
         self.scheduler.mesh.send_control(effects, peer, message);
