@@ -186,7 +186,7 @@ impl Bundle {
         {
             let payload = Payload::Compressed(PayloadFormat::Coded, &bytes);
             let bundle = Self::sign_payload(config, key, slot, marks, payload, &transactions);
-            if bundle.0.signed_size as usize <= MAX_BUNDLE_BYTES {
+            if bundle.check_sizes().is_ok() {
                 return bundle;
             }
         }
@@ -232,13 +232,18 @@ impl Bundle {
                 })
                 .ok_or(FormatError::PackedPayload)?,
         };
-        Ok(Self::new(
-            &bytes,
-            &fields,
-            transactions,
-            signature,
-            is_conforming,
-        ))
+        let bundle = Self::new(&bytes, &fields, transactions, signature, is_conforming);
+        bundle.check_sizes().map(|()| bundle)
+    }
+
+    /// References can be longer than their strings, and peers reject either form beyond the limit.
+    fn check_sizes(&self) -> Result<(), FormatError> {
+        let (actual, maximum) = (
+            self.0.signed_size.max(self.size()) as usize,
+            MAX_BUNDLE_BYTES,
+        );
+        ensure!(actual <= maximum, FormatError::TooLarge { actual, maximum });
+        Ok(())
     }
 
     /// `bytes` is the encoding of `fields` and `signature`, and `transactions` equals those of `fields`.

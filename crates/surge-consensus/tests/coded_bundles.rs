@@ -150,3 +150,59 @@ fn version_4_neither_signs_nor_permits_the_coded_form() {
     assert!(!coded.has_permitted_format(ProtocolVersion::V4.rules()));
     assert!(coded.has_permitted_format(ProtocolVersion::V5.rules()));
 }
+
+#[test]
+fn abridged_form_of_a_largest_bundle_decodes() {
+    use minicbor::{Encoder, bytes::ByteSlice};
+    use surge_codec::{Reference, compress_symbols, encode_transactions};
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+    let key = &network.pools[0].keys.node_key;
+    let asset = surge_ledger::AssetId {
+        policy: surge_ledger::Script::from_plutus(surge_ledger::Language::V2, &[0x40]).hash(),
+        name: b"8 bytes!".to_vec(),
+    };
+    let transaction = network.sign_transaction(network.begin_payment(0).mint_asset(asset, 1));
+    let encoded = encode_transactions([&transaction.bytes()[..]], |kind, string| {
+        (string.len() == 8).then(|| Reference::new(kind, string, true))
+    })
+    .unwrap();
+    // The range decoder ignores trailing zeros.
+    let sign_padded = |padding_bytes: usize| {
+        let mut symbols = compress_symbols(&encoded.streams.symbols).unwrap();
+        symbols.resize(symbols.len() + padding_bytes, 0);
+        let streams = [
+            &symbols,
+            &encoded.streams.random_literals,
+            &encoded.streams.other_literals,
+        ];
+        let [symbols, random, other] = streams.map(|bytes| <&ByteSlice>::from(&bytes[..]));
+        let strings = [<&ByteSlice>::from(&b"8 bytes!"[..])];
+        let payload = codec::encode(&((symbols, random, other, false, 0_u16, [0_u16]), strings));
+        let mut fields = Encoder::new(Vec::new());
+        fields.array(4).unwrap().encode(key.public_key()).unwrap();
+        fields.u64(0).unwrap().bool(false).unwrap();
+        fields
+            .map(1)
+            .unwrap()
+            .u8(0)
+            .unwrap()
+            .bytes(&payload)
+            .unwrap();
+        let digest = (network.config).compute_signing_digest("surge/bundle", fields.writer());
+        [
+            &[0x82],
+            &fields.writer()[..],
+            &codec::encode(&key.sign(digest.as_ref())),
+        ]
+        .concat()
+    };
+    let max_padding_bytes = 1_000 + MAX_BUNDLE_BYTES - sign_padded(1_000).len();
+    let paddings = max_padding_bytes - 20..=max_padding_bytes;
+    let bundles =
+        Vec::from_iter(paddings.flat_map(|bytes| Bundle::from_bytes(sign_padded(bytes).into())));
+    assert!(!bundles.is_empty());
+    for bundle in bundles {
+        assert!(bundle.size() as usize <= MAX_BUNDLE_BYTES);
+        codec::decode::<AbridgedBundle>(&codec::encode(&bundle.abridge().unwrap())).unwrap();
+    }
+}

@@ -221,7 +221,6 @@ impl AbridgedBundle {
             queue_report: abridged.queue_report,
         };
         let bytes = codec::encode(&(&fields, abridged.signature));
-        check_size(&bytes, MAX_BUNDLE_BYTES).ok()?;
         Some(Bundle::new(
             &bytes,
             &fields,
@@ -229,6 +228,7 @@ impl AbridgedBundle {
             abridged.signature,
             true,
         ))
+        .filter(|bundle| bundle.check_sizes().is_ok())
         .filter(|bundle| get_hash_prefix(bundle.hash()) == self.hash_prefix())
     }
 
