@@ -359,6 +359,12 @@ impl LaneMonitor {
             }
     }
 
+    /// Returns whether requested parents may leave beyond the node's share. Any peer can request a whole
+    /// backlog, and offers reveal that flood long before the certificates do.
+    pub fn has_room_for_requests(&self) -> bool {
+        !self.is_late() && !self.has_long_backlog() && self.get_host_wait() < 3 * TARGET_WAIT
+    }
+
     /// Returns whether bundles wait, so that a higher fee gains time.
     pub fn has_backlog(&self) -> bool {
         self.is_late() || self.is_saturated()

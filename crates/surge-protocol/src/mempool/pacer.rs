@@ -199,8 +199,8 @@ impl ReleasePacer {
                 false => lane.get_capacity() * PRIORITY_FRACTION,
             };
         (self.priority_allowance).refill_bytes(interval, priority_bytes_per_s);
-        let request_bytes_per_s = lane.get_base_rate() / REQUEST_DIVISOR
-            * f64::from(!lane.is_late() && !lane.has_long_backlog());
+        let request_bytes_per_s =
+            lane.get_base_rate() / REQUEST_DIVISOR * f64::from(lane.has_room_for_requests());
         (self.request_allowance).refill_bytes(interval, request_bytes_per_s);
         self.has_spare_capacity = lane.has_spare_capacity() && median_wait_s < 1.0;
         self.spare_bytes = match self.has_spare_capacity {
