@@ -426,7 +426,7 @@ impl Mempool {
             // Congestion may have grown since the denial.
             let awaits_copy = entry
                 .denial_time
-                .is_some_and(|time| now < time + self.flow.lane.get_retry_timeout());
+                .is_some_and(|time| now < time + self.get_denial_timeout());
             // The `bundle_time` of a copy can be much later than the sealing of its expired bundle.
             let is_lost = self.flow.lane.state() != LaneState::Working
                 && !self.has_bundled_copy(&entry.transaction);

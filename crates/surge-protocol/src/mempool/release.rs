@@ -163,7 +163,7 @@ impl Mempool {
         // A denial time in the past keeps congestion from extending the timeout.
         let (denial_time, timeout) = match self.bundler.is_staged_as_urgent(id) {
             true => (Timestamp::default(), URGENT_DENIAL_TIMEOUT),
-            false => (now, self.flow.lane.get_retry_timeout()),
+            false => (now, self.get_denial_timeout()),
         };
         if self.local.get_stage(id) == Some(Stage::Staged)
             && self.local.record_denial(denial_time, id)
@@ -172,6 +172,15 @@ impl Mempool {
             let size = (self.local.get_entry(id)).map_or(0, |entry| entry.transaction.size());
             self.flow.pacer.refund_release(size as u64);
             self.local.set_stage(id, Stage::Held, now + timeout);
+        }
+    }
+
+    /// Returns how long a denied transaction waits for the bundle of the other claimant. There may be
+    /// none, because the 32-bit keys of a surge collide about once a minute.
+    pub(super) fn get_denial_timeout(&self) -> Duration {
+        match self.is_network_clear() {
+            true => PROPAGATION_DELAY * 3 / 2,
+            false => self.flow.lane.get_retry_timeout(),
         }
     }
 

@@ -148,9 +148,9 @@ fn a_denial_without_a_bundle_only_delays() {
             .submit_transaction(&network.create_payment(0))
             .unwrap();
     }
-    run_nodes(&mut nodes, 5);
+    run_nodes(&mut nodes, 2);
     assert_eq!(count_sealed(&nodes), 1);
-    run_nodes(&mut nodes, 15);
+    run_nodes(&mut nodes, 3);
     assert_eq!(count_sealed(&nodes), 2);
 }
 
