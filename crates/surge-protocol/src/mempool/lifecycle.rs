@@ -19,6 +19,7 @@ use surge_ledger::{TransactionError, TransactionId, VerifiedTransaction};
 
 use super::{
     MAX_BATCH_COUNT, Mempool,
+    adoption::ADOPTION_CHECK_INTERVAL,
     batches::{AppliedBatch, Change, iter_block_batches},
     delegation::Delegation,
     lane::LaneState,
@@ -227,6 +228,9 @@ impl Mempool {
             let (transaction, stage) = (entry.transaction.clone(), entry.stage);
             let is_pending = entry.is_pending();
             let (active_stage, deadline) = match entry.bundle_time {
+                Some(_) if self.is_adoptable(&id) => {
+                    (Stage::Bundled(now), now + ADOPTION_CHECK_INTERVAL)
+                }
                 // Producers may still hold that bundle.
                 Some(_) => (
                     Stage::Bundled(now),
@@ -438,11 +442,16 @@ impl Mempool {
                     self.forwarder.record_timeout(effects, peer);
                     self.local.mark_sent(&id);
                 }
+                Stage::Bundled(_) if self.try_adopt(now, &id) => {}
                 Stage::Bundled(time) => {
                     let bundle_time = bundle_time.unwrap_or(time);
                     if self.is_selectable(now, time, bundle_time, ttl_time) && !is_lost {
                         // Aligned deadlines return a parent to the queue before its children.
-                        let recheck_time = super::get_next_multiple(now, RECHECK_INTERVAL);
+                        let interval = match self.is_adoptable(&id) {
+                            true => ADOPTION_CHECK_INTERVAL,
+                            false => RECHECK_INTERVAL,
+                        };
+                        let recheck_time = super::get_next_multiple(now, interval);
                         self.local.set_stage(&id, stage, recheck_time);
                         continue;
                     }

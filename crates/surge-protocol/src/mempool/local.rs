@@ -145,6 +145,8 @@ pub(super) struct Entry {
     deadline: Option<Timestamp>,
     /// When its claim was first denied.
     pub denial_time: Option<Timestamp>,
+    /// When this node [adopted](super::adoption) it.
+    pub adoption_time: Option<Timestamp>,
     /// Whether this node has sent it to a peer that did not refuse it, or received it from one.
     pub was_forwarded: bool,
     pub delegation: Option<Delegation>,
@@ -614,6 +616,7 @@ impl LocalTransactions {
             sequence,
             deadline: deadline.into(),
             denial_time: None,
+            adoption_time: None,
             was_forwarded: false,
             delegation: None,
             was_sent: false,
@@ -715,6 +718,12 @@ impl LocalTransactions {
     pub fn set_bundle_time(&mut self, id: &TransactionId, time: Timestamp) {
         if let Some(entry) = self.entries.get_mut(id) {
             entry.bundle_time = Some(time);
+        }
+    }
+
+    pub fn set_adoption_time(&mut self, id: &TransactionId, time: Timestamp) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.adoption_time = Some(time);
         }
     }
 

@@ -16,6 +16,7 @@
 //! bundle otherwise.
 
 mod admission;
+mod adoption;
 mod ancestry;
 mod announced;
 mod answers;

@@ -59,7 +59,12 @@ impl Mempool {
             // If producers skipped its bundle, peers may be ignoring this node as an origin. Only
             // one further pool takes it on, or else its holders would double with each skip.
             let is_bundled_here = match can_forward {
-                true => can_bundle && (entry.bundle_time.is_none() || entry.was_forwarded),
+                true => {
+                    can_bundle
+                        && (entry.bundle_time.is_none()
+                            || entry.was_forwarded
+                            || entry.is_adoption_pending())
+                }
                 false => can_bundle || has_stake && is_overtaking,
             };
             if !is_bundled_here && !can_forward {
@@ -209,6 +214,7 @@ impl Mempool {
         // The peer that delegated it has claimed it, and has waited for a denial.
         let is_claimed = (self.local.get_entry(&id)).is_some_and(|entry| {
             entry.delegation == Some(Delegation::Received) && entry.bundle_time.is_none()
+                || entry.is_adoption_pending()
         });
         let is_denied = !is_claimed && !self.claims.claim_transaction(&transaction);
         if is_denied {

@@ -322,3 +322,25 @@ fn a_late_parent_ends_the_backoff_of_a_bundled_script() {
     node.advance_step();
     assert_eq!(node.select_body(40_000), [parent.id(), child.id()]);
 }
+
+#[test]
+fn a_node_bundles_the_parent_of_a_script_itself_once_producers_skip_it() {
+    for has_scripts in [true, false] {
+        let network = create_network();
+        let mut node = TestNode::new(&network);
+        let [parent, script_child] = create_script_child(&network);
+        let child = match has_scripts {
+            true => script_child,
+            false => network.create_child(&parent),
+        };
+        node.receive_transactions(std::slice::from_ref(&parent));
+        node.submit_transaction(&child).unwrap();
+        node.advance_seconds(3);
+        assert_eq!(node.get_sealed_ids(), [child.id()]);
+        let data = network.create_endorser_block(node.get_slot(), &[network.create_payment(1)]);
+        node.add_bundle(data.bundles[0].clone());
+        node.announce_endorser_block(&data);
+        node.advance_seconds(2);
+        assert_eq!(node.get_sealed_ids().contains(&parent.id()), has_scripts);
+    }
+}
