@@ -31,6 +31,8 @@ Simulated, one run each. The first two rows have 60 nodes at 15 tx/s for 300 s, 
 | 1.5 s disks at 3 of 10 nodes | Nothing is confirmed | Confirms |
 | 0.02 cores at 2 of 6 nodes for 30 s, seeds 0-2 | Breaks `deep_blocks_confirm`, whose limit is six rounds | No violation; confirmed at p99 42-43 s at a depth of 3 |
 
+On 600 simulated nodes at 15 tx/s for 100 s, confirmation took 45.6 s at p50 and 52.2 s at p99. The checker's limit is six rounds, so it is 30 s again, as under plain Praos, where rounds of 2 s had 12 s.
+
 ## The status after each step
 
 The first version sent every peer a status with two certificates after each step. In the small scenario of a faulty fifth on full links of 2 Mb/s, a node then received 416 kB for checkpoints instead of 235 kB,

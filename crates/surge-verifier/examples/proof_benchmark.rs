@@ -1,16 +1,28 @@
-//! Prints the size of proofs, and the time to decode and verify them with their anchor.
+//! Prints the size of proofs, the time to decode and verify them with their anchor, and a node's time per block.
 //!
 //! With a directory as its argument, it also writes each case's files, for `surge verify`.
 
 use std::{env, error::Error, fs, path::PathBuf, time::Instant};
 
-use surge_verifier::testing::{ChainShape, TestChain};
+use surge_consensus::TransactionTree;
+use surge_verifier::testing::{ChainShape, TestChain, get_transaction_id};
 use surge_verifier::{ProofDocument, TrustAnchor};
 
 const REPEAT_COUNT: usize = 11;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let output_directory = env::args_os().nth(1).map(PathBuf::from);
+    for transaction_count in [3_000, 100_000] {
+        let tree = TransactionTree::new((0..transaction_count).map(get_transaction_id), []);
+        let start_time = Instant::now();
+        let range = tree.compute_range();
+        let hashing_time = start_time.elapsed();
+        tree.open_chunk(&range, 0).ok_or("the block is empty")?;
+        let proving_time = start_time.elapsed();
+        println!(
+            "{transaction_count} transactions: hashed in {hashing_time:.1?}, proved in {proving_time:.1?}"
+        );
+    }
     for (pool_count, change_count, block_count, transaction_count) in [
         (600, 0, 1_000, 3_000),
         (3_000, 0, 23_000_000, 100_000),
