@@ -227,7 +227,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        HostStatus, Refusal, Submission,
+        Decision, HostStatus, Refusal, Submission,
         message::{FIRST_LOG_ID, Vote},
     };
 
@@ -246,7 +246,7 @@ mod tests {
 
         fn set_leader(&self, _: bool) {}
 
-        fn decide_submission(&self, _: Submission) -> BoxFuture<'_, Result<Vec<Bytes>, Refusal>> {
+        fn decide_submissions(&self, _: &[Submission]) -> BoxFuture<'_, Result<Decision, Refusal>> {
             std::future::pending().boxed()
         }
 

@@ -34,6 +34,15 @@ pub struct Submission {
     pub transaction: Bytes,
     pub written_keys: Vec<u64>,
     pub read_keys: Vec<u64>,
+    /// Whether the host may decide it together with its parent or its child.
+    pub is_chainable: bool,
+}
+
+/// Admits the first submissions of a chain.
+pub struct Decision {
+    /// At least 1.
+    pub admitted_count: usize,
+    pub changes: Vec<Bytes>,
 }
 
 /// Why a host does not admit a transaction.
@@ -51,7 +60,7 @@ pub enum Refusal {
     Unavailable(String),
 }
 
-/// The node of a member. It handles the calls of `set_leader`, `apply_changes` and `decide_submission`
+/// The node of a member. It handles the calls of `set_leader`, `apply_changes` and `decide_submissions`
 /// so that a decision sees every earlier call.
 pub trait Host: Send + Sync + 'static {
     fn get_status(&self) -> HostStatus;
@@ -62,11 +71,11 @@ pub trait Host: Send + Sync + 'static {
     /// Sets whether this node releases the pool's transactions.
     fn set_leader(&self, is_leader: bool);
 
-    /// Returns the changes that admit `submission`, without applying them.
-    fn decide_submission(
-        &self,
-        submission: Submission,
-    ) -> BoxFuture<'_, Result<Vec<Bytes>, Refusal>>;
+    /// Decides the first submissions of `chain` without changing anything. A refusal concerns only the first.
+    fn decide_submissions<'a>(
+        &'a self,
+        chain: &'a [Submission],
+    ) -> BoxFuture<'a, Result<Decision, Refusal>>;
 
     /// Starts to apply `changes`, possibly again. The result completes once they are durable and
     /// visible. With `is_partial`, they are an unordered part of a snapshot, which a later call completes.

@@ -2,7 +2,8 @@
 //!
 //! A submission takes these steps:
 //!
-//! 1. The member that received it finds the leader through a `barrier`, and sends it there.
+//! 1. It waits in the `queue` of the member that received it, behind those that it depends on. That
+//!    member finds the leader through a `barrier`, and sends it there with its waiting descendants.
 //! 2. The leader takes the `locks` of its inputs, and asks its [`Host`] for a decision. That changes nothing.
 //! 3. Raft commits the resulting changes to the `log` of a majority. The client gets its answer.
 //! 4. Each member's `applier` passes them to its host, which stores them.
@@ -20,11 +21,12 @@ mod log;
 mod member;
 mod message;
 mod network;
+mod queue;
 mod recovery;
 mod submission;
 mod supervisor;
 
-pub use host::{ChainPosition, Host, HostStatus, Refusal, Submission, Transport};
+pub use host::{ChainPosition, Decision, Host, HostStatus, Refusal, Submission, Transport};
 pub use log::{LogDisk, LogFiles, LogRecord, WriteCallback};
 pub use member::{Member, MemberConfig, MemberReport};
 pub use message::{MemberId, Request, Response, TransferStep};

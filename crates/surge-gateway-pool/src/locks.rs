@@ -1,4 +1,4 @@
-//! Orders the submissions that depend on each other.
+//! Makes the leader decide a submission only after the commit of those that it depends on.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -28,11 +28,15 @@ struct LockTable {
 }
 
 impl KeyLocks {
-    /// Joins the queues of all keys of `submission` before it returns, so locks are granted in the
+    /// Joins the queues of all keys of `chain` before it returns, so locks are granted in the
     /// order of the calls, and cannot deadlock.
-    pub fn acquire_keys(&self, submission: &Submission) -> impl Future<Output = KeyGuard> + use<> {
-        let mut modes = BTreeMap::from_iter(submission.read_keys.iter().map(|key| (*key, false)));
-        modes.extend(submission.written_keys.iter().map(|key| (*key, true)));
+    pub fn acquire_keys(&self, chain: &[Submission]) -> impl Future<Output = KeyGuard> + use<> {
+        let mut modes = BTreeMap::from_iter(
+            (chain.iter().flat_map(|submission| &submission.read_keys)).map(|key| (*key, false)),
+        );
+        modes.extend(
+            (chain.iter().flat_map(|submission| &submission.written_keys)).map(|key| (*key, true)),
+        );
         let LockTable { locks, used_count } = &mut *self.0.lock();
         if locks.len() > 2 * *used_count + MAX_UNUSED_COUNT {
             locks.retain(|_, lock| lock.strong_count() > 0);
@@ -71,12 +75,13 @@ mod tests {
     fn a_submission_waits_for_exactly_the_earlier_ones_that_it_depends_on() {
         let locks = KeyLocks::default();
         let acquire_keys = |written_keys: &[u64], read_keys: &[u64]| {
-            Box::pin(locks.acquire_keys(&Submission {
+            Box::pin(locks.acquire_keys(&[Submission {
                 client: 0,
                 transaction: Default::default(),
                 written_keys: written_keys.into(),
                 read_keys: read_keys.into(),
-            }))
+                is_chainable: true,
+            }]))
         };
         let parent = acquire_keys(&[1], &[1]).now_or_never().unwrap();
         let [mut child, mut sibling] = [2, 3].map(|key| acquire_keys(&[key], &[1]));

@@ -20,7 +20,8 @@ use crate::{
     log::Log,
     message::{LogId, MemberStatus, TransferStep, Types, create_snapshot},
     network::Network,
-    submission::MAX_SUBMISSION_COUNT,
+    queue::SubmissionQueue,
+    submission::{Client, MAX_SUBMISSION_COUNT},
 };
 
 const HEARTBEAT_INTERVAL_MS: u64 = 75;
@@ -69,8 +70,7 @@ pub struct Member {
     pub(crate) statuses: Mutex<Vec<Option<MemberStatus>>>,
     pub(crate) synchronized_at: Mutex<Option<Instant>>,
     pub(crate) barrier_requests: mpsc::UnboundedSender<BarrierRequest>,
-    /// Order the submissions of this member's clients, and those that it decides as the leader.
-    pub(crate) entry_locks: KeyLocks,
+    pub(crate) queue: Mutex<SubmissionQueue<Client>>,
     pub(crate) leader_locks: KeyLocks,
     pub(crate) entry_permits: Arc<Semaphore>,
     pub(crate) leader_permits: Semaphore,
@@ -102,7 +102,7 @@ impl Member {
             statuses: Mutex::new(vec![None; config.member_count as usize]),
             synchronized_at: Mutex::default(),
             barrier_requests,
-            entry_locks: KeyLocks::default(),
+            queue: Mutex::default(),
             leader_locks: KeyLocks::default(),
             entry_permits: Arc::new(Semaphore::new(MAX_SUBMISSION_COUNT)),
             leader_permits: Semaphore::new(MAX_SUBMISSION_COUNT * config.member_count as usize),
@@ -241,11 +241,8 @@ impl Member {
             Request::Submit {
                 leadership,
                 position,
-                submission,
-            } => {
-                self.decide_submission(leadership, position, submission)
-                    .await?
-            }
+                chain,
+            } => self.decide_chain(leadership, position, &chain).await?,
             Request::Append(request)
                 if request.entries.is_empty() || self.has_log_space(&request) =>
             {

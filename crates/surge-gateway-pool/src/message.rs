@@ -29,7 +29,7 @@ pub type Vote = alias::VoteOf<Types>;
 pub type Leadership = alias::LeaderIdOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, ()>;
 
-/// The changes that admit one transaction.
+/// The changes that admit one chain of transactions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proposal {
     /// The proposal is void in an entry of another leadership, because its decision may be outdated.
@@ -73,7 +73,7 @@ pub enum Request {
         leadership: Leadership,
         /// A refusal needs a chain that has reached this.
         position: ChainPosition,
-        submission: Submission,
+        chain: Vec<Submission>,
     },
     Append(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
@@ -103,7 +103,8 @@ pub enum Response {
     Declined,
     Status(MemberStatus),
     ReadIndex(LogId),
-    Submit(Result<(), Refusal>),
+    /// The number of admitted submissions, or the refusal of the first.
+    Submit(Result<usize, Refusal>),
     /// The leader has proposed the submission, and has then lost its role.
     Undecided,
     Appended(Option<LogId>),

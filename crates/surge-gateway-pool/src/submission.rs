@@ -2,12 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::{
+    sync::{OwnedSemaphorePermit, oneshot},
+    time::{Instant, sleep, timeout, timeout_at},
+};
 
 use crate::{
-    ChainPosition, Member, Refusal, Request, Response, Submission,
+    ChainPosition, Decision, Member, Refusal, Request, Response, Submission,
     barrier::{MAJORITY_TIMEOUT, RETRY_DELAY},
     message::{Leadership, LogId, Proposal},
+    queue::Sequence,
 };
 
 /// Most unanswered submissions of one member's clients.
@@ -27,6 +31,24 @@ pub enum SubmitFailure {
     Undecided,
 }
 
+impl SubmitFailure {
+    /// Returns whether it holds even if an earlier attempt is committed.
+    fn is_verdict(&self) -> bool {
+        matches!(
+            self,
+            Self::Refused(Refusal::Invalid(_) | Refusal::Conflict(_))
+        )
+    }
+}
+
+/// Waits for the result of a submission.
+pub struct Client {
+    reply: oneshot::Sender<Result<(), SubmitFailure>>,
+    /// Whether an earlier attempt may still be committed.
+    is_undecided: bool,
+    _permit: OwnedSemaphorePermit,
+}
+
 impl Member {
     /// Waits until this member may take another submission, and returns its result, which is `Ok` once
     /// a majority has the admission on disk. Dependent submissions are decided in the order of these calls.
@@ -34,45 +56,81 @@ impl Member {
         self: Arc<Self>,
         submission: Submission,
     ) -> impl Future<Output = Result<(), SubmitFailure>> {
-        let permit = self.entry_permits.clone().acquire_owned().await;
-        let locks = self.entry_locks.acquire_keys(&submission);
-        async move {
-            let _guards = (permit, locks.await);
-            self.send_to_leader(submission).await
+        let (reply, result) = oneshot::channel();
+        if let Ok(permit) = self.entry_permits.clone().acquire_owned().await {
+            let client = Client {
+                reply,
+                is_undecided: false,
+                _permit: permit,
+            };
+            let ready = self.queue.lock().insert_submission(submission, client);
+            ready.into_iter().for_each(|first| self.spawn_chain(first));
         }
+        async { result.await.unwrap_or(Err(SubmitFailure::Undecided)) }
     }
 
-    /// Repeats the submission through a change of leader. A pending transaction is admitted again.
-    async fn send_to_leader(&self, submission: Submission) -> Result<(), SubmitFailure> {
+    /// Answers `first`, which is ready, and some of its successors. It then starts those that are ready.
+    fn spawn_chain(self: &Arc<Self>, first: Sequence) {
+        let member = self.clone();
+        tokio::spawn(async move {
+            let sequences = member.queue.lock().select_chain(first);
+            let (answered_count, result) = member.send_to_leader(&sequences).await;
+            let (clients, ready) =
+                (member.queue.lock()).remove_submissions(&sequences[..answered_count]);
+            for client in clients {
+                drop(client.reply.send(match &result {
+                    Err(failure) if client.is_undecided && !failure.is_verdict() => {
+                        Err(SubmitFailure::Undecided)
+                    }
+                    result => result.clone(),
+                }));
+            }
+            ready
+                .into_iter()
+                .for_each(|first| member.spawn_chain(first));
+        });
+    }
+
+    /// Returns how many of the chain `sequences` have a result, and that result. It repeats the
+    /// request through a change of leader, which admits a pending transaction again.
+    async fn send_to_leader(&self, sequences: &[Sequence]) -> (usize, Result<(), SubmitFailure>) {
         let deadline = Instant::now() + MAJORITY_TIMEOUT;
         let mut failure = SubmitFailure::NoMajority;
         while self.is_available()
             && let Ok(Some(barrier)) = timeout_at(deadline, self.get_barrier()).await
         {
             let leadership = barrier.log_id.leader_id;
+            let get_submission = |sequence| self.queue.lock().entries[sequence].submission.clone();
             let request = Request::Submit {
                 leadership,
                 position: barrier.newest_position,
-                submission: submission.clone(),
+                chain: sequences.iter().map(get_submission).collect(),
             };
-            let is_undecided = failure == SubmitFailure::Undecided;
             match self.wait_for_leader(leadership, request).await {
-                Some(Response::Submit(Ok(()))) => return Ok(()),
-                Some(Response::Submit(Err(refusal))) => match refusal {
-                    // An earlier attempt may still be committed, so only a verdict on the transaction counts.
-                    Refusal::Unavailable(_) | Refusal::Overloaded { .. } if is_undecided => {}
-                    Refusal::Unavailable(_) => failure = SubmitFailure::Refused(refusal),
-                    _ => return Err(SubmitFailure::Refused(refusal)),
-                },
+                Some(Response::Submit(Ok(count))) => {
+                    return (count.clamp(1, sequences.len()), Ok(()));
+                }
+                Some(Response::Submit(Err(refusal @ Refusal::Unavailable(_)))) => {
+                    failure = SubmitFailure::Refused(refusal)
+                }
+                Some(Response::Submit(Err(refusal))) => {
+                    return (1, Err(SubmitFailure::Refused(refusal)));
+                }
                 Some(Response::Declined) => {}
-                _ => failure = SubmitFailure::Undecided,
+                _ => {
+                    let entries = &mut self.queue.lock().entries;
+                    for sequence in sequences {
+                        (entries.entry(*sequence))
+                            .and_modify(|entry| entry.context.is_undecided = true);
+                    }
+                }
             }
             if Instant::now() + RETRY_DELAY >= deadline {
                 break;
             }
             sleep(RETRY_DELAY).await;
         }
-        Err(failure)
+        (sequences.len(), Err(failure))
     }
 
     /// Returns `None` if the response has not arrived before the leader or the majority was lost.
@@ -91,18 +149,18 @@ impl Member {
         }
     }
 
-    /// Decides `submission` and commits its changes. Returns `None` unless this member has `leadership`.
+    /// Decides the first of `chain`, and commits them. Returns `None` unless this member has `leadership`.
     ///
     /// A refusal needs no majority. The sender has confirmed `leadership` after its client's request,
     /// and the host has every change of that leadership that does not wait for these locks.
-    pub(crate) async fn decide_submission(
+    pub(crate) async fn decide_chain(
         &self,
         leadership: Leadership,
         position: ChainPosition,
-        submission: Submission,
+        chain: &[Submission],
     ) -> Option<Response> {
         let _permit = self.leader_permits.try_acquire().ok()?;
-        let _locks = self.leader_locks.acquire_keys(&submission).await;
+        let _locks = self.leader_locks.acquire_keys(chain).await;
         let first_entry = LogId::new(leadership, 0);
         timeout(
             MAJORITY_TIMEOUT,
@@ -116,24 +174,31 @@ impl Member {
         }
         let is_behind =
             !(self.host.get_status().position).is_some_and(|own| own.has_reached(position));
-        let mut decision = self.host.decide_submission(submission.clone()).await;
+        let mut decision = self.host.decide_submissions(chain).await;
         // Its client may have read an input from a block that this host lacks.
         if is_behind && matches!(decision, Err(Refusal::Invalid(_) | Refusal::Conflict(_))) {
             timeout(MAJORITY_TIMEOUT, self.host.wait_for_position(position))
                 .await
                 .ok()?;
-            decision = self.host.decide_submission(submission).await;
+            decision = self.host.decide_submissions(chain).await;
         }
-        let changes = match decision {
-            Ok(changes) if !changes.is_empty() => changes,
-            result => return Some(Response::Submit(result.map(drop))),
+        let Decision {
+            admitted_count,
+            changes,
+        } = match decision {
+            Ok(decision) if !decision.changes.is_empty() => decision,
+            result => {
+                return Some(Response::Submit(
+                    result.map(|decision| decision.admitted_count),
+                ));
+            }
         };
         let proposal = Proposal {
             leadership,
             changes,
         };
         Some(match self.raft.get()?.client_write(proposal).await {
-            Ok(response) if response.data => Response::Submit(Ok(())),
+            Ok(response) if response.data => Response::Submit(Ok(admitted_count)),
             Ok(_) => Response::Declined,
             Err(_) => Response::Undecided,
         })

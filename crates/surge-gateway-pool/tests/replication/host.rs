@@ -10,7 +10,7 @@ use futures_util::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use surge_gateway_pool::{ChainPosition, Host, HostStatus, Refusal, Submission};
+use surge_gateway_pool::{ChainPosition, Decision, Host, HostStatus, Refusal, Submission};
 use tokio::sync::{oneshot, watch};
 
 const SNAPSHOT_PART_COUNT: usize = 40;
@@ -33,6 +33,7 @@ pub fn create_submission(spend: Spend) -> Submission {
         transaction: encode_value(&spend),
         written_keys: vec![spend.0],
         read_keys: Vec::new(),
+        is_chainable: !spend.1.is_multiple_of(5),
     }
 }
 
@@ -109,45 +110,56 @@ impl Host for ModelHost {
         self.state.lock().is_leader = is_leader;
     }
 
-    fn decide_submission(
-        &self,
-        submission: Submission,
-    ) -> BoxFuture<'_, Result<Vec<Bytes>, Refusal>> {
-        let spend: Spend = postcard::from_bytes(&submission.transaction).unwrap();
-        let rival = find_spender(&self.state.lock().memory, spend.0);
-        let replaced_fee = rival.map_or(0, |((_, fee), _)| fee);
-        let decision = if self.position.borrow().is_none() {
-            Err(Refusal::Unavailable("catching up".into()))
-        } else if replaced_fee > spend.1 {
-            Err(Refusal::Conflict(replaced_fee.to_string()))
-        } else if replaced_fee == spend.1 {
-            Ok(Vec::new())
-        } else {
-            let expiry = rival.map(|(rival, record)| {
-                (
-                    rival,
+    fn decide_submissions(&self, chain: &[Submission]) -> BoxFuture<'_, Result<Decision, Refusal>> {
+        let spends = chain
+            .iter()
+            .map(|submission| postcard::from_bytes::<Spend>(&submission.transaction).unwrap());
+        let first = spends.clone().next().unwrap();
+        let mut rival = find_spender(&self.state.lock().memory, first.0);
+        let mut decision = Decision {
+            admitted_count: 0,
+            changes: Vec::new(),
+        };
+        for spend in spends {
+            let replaced_fee = rival.map_or(0, |((_, fee), _)| fee);
+            if spend.1 < replaced_fee {
+                break;
+            }
+            decision.admitted_count += 1;
+            if spend.1 > replaced_fee {
+                let admission = (
+                    spend,
                     Record {
-                        is_pending: false,
-                        ..record
+                        is_pending: true,
+                        replaced_fee,
                     },
-                )
-            });
-            let admission = (
-                spend,
-                Record {
-                    is_pending: true,
-                    replaced_fee,
-                },
-            );
-            Ok(expiry
-                .iter()
-                .chain([&admission])
-                .map(encode_value)
-                .collect())
+                );
+                let expiry = (rival.replace(admission)).map(|(rival, record)| {
+                    (
+                        rival,
+                        Record {
+                            is_pending: false,
+                            ..record
+                        },
+                    )
+                });
+                decision
+                    .changes
+                    .extend(expiry.iter().chain([&admission]).map(encode_value));
+            }
+        }
+        let result = match rival {
+            _ if self.position.borrow().is_none() => {
+                Err(Refusal::Unavailable("catching up".into()))
+            }
+            Some(((_, fee), _)) if decision.admitted_count == 0 => {
+                Err(Refusal::Conflict(fee.to_string()))
+            }
+            _ => Ok(decision),
         };
         // A decision takes time, in which the leader can change.
-        let delay = std::time::Duration::from_millis(spend.1 % 3);
-        tokio::time::sleep(delay).map(|()| decision).boxed()
+        let delay = std::time::Duration::from_millis(first.1 % 3);
+        tokio::time::sleep(delay).map(|()| result).boxed()
     }
 
     fn apply_changes(&self, changes: Vec<Bytes>, _: bool) -> BoxFuture<'static, ()> {

@@ -17,7 +17,7 @@ use super::{
     Mempool,
     fees::PackageFees,
     lifecycle::RECHECK_INTERVAL,
-    local::{Stage, Verification},
+    local::{Rank, Stage, Verification},
     pending::TrackedTransactions,
     postponement::Submission,
     replacement::Resolution,
@@ -46,7 +46,7 @@ pub struct PoolChange {
     /// Whether the transaction takes its inputs from rivals that it cannot replace.
     #[n(2)]
     pub suspends_rivals: bool,
-    /// The value of the submitter's [`ClientKey`].
+    /// The value of the submitter's [`ClientKey`], unless this is an ancestor or a rival.
     #[n(3)]
     pub client: Option<u64>,
 }
@@ -70,6 +70,12 @@ pub enum GatewayPoolEvent {
     Join { is_new: bool },
     /// Whether this node releases the pool's transactions.
     SetLeader(bool),
+    /// Answered at once by an [`Output::Propose`] for the first of `chain`, up to one that needs more
+    /// than a plain admission. Each may spend the outputs of those before it.
+    ProposeChain {
+        id: SubmissionId,
+        chain: Vec<(ClientKey, Arc<VerifiedTransaction>)>,
+    },
     /// Answered by an [`Output::SubmitResult`] once `changes` are durable and visible to queries.
     Apply {
         id: SubmissionId,
@@ -102,6 +108,11 @@ impl GatewayPoolState {
     }
 }
 
+/// Returns whether the admission of `transaction` needs no job, and no state beyond its inputs.
+pub fn is_chainable(transaction: &VerifiedTransaction) -> bool {
+    !transaction.has_plutus_scripts() && !transaction.has_stake_actions()
+}
+
 fn create_change(
     transaction: &VerifiedTransaction,
     admitted_slot: Slot,
@@ -125,6 +136,10 @@ impl Mempool {
                 self.local.is_standby = true;
             }
             GatewayPoolEvent::SetLeader(is_leader) => self.set_leader(effects, is_leader),
+            GatewayPoolEvent::ProposeChain { id, chain } => {
+                let changes = self.propose_chain(effects, chain);
+                effects.emit(Output::Propose { id, changes });
+            }
             GatewayPoolEvent::Apply {
                 id,
                 changes,
@@ -174,21 +189,69 @@ impl Mempool {
         effects: &mut Effects,
         submission: &Submission,
     ) -> Result<(), SubmitError> {
+        let changes = self.create_proposal(effects, submission.client, &submission.transaction)?;
+        effects.emit(Output::Propose {
+            id: submission.id,
+            changes,
+        });
+        Ok(())
+    }
+
+    /// Tracks each transaction for the validation of the next, but only within this call.
+    fn propose_chain(
+        &mut self,
+        effects: &Effects,
+        chain: Vec<(ClientKey, Arc<VerifiedTransaction>)>,
+    ) -> Vec<PoolChange> {
+        let (mut changes, mut ids) = (Vec::new(), Vec::new());
+        for (client, transaction) in chain {
+            let id = transaction.id();
+            let is_plain = effects.readiness.may_admit()
+                && is_chainable(&transaction)
+                && !self.local.is_tracked(&id)
+                && self.has_free_inputs(&transaction);
+            let Some(Ok(proposal)) =
+                is_plain.then(|| self.create_proposal(effects, client, &transaction))
+            else {
+                break;
+            };
+            changes.extend(proposal);
+            let (slot, rank) = (
+                self.get_slot(effects),
+                self.rank_replica(effects, &transaction),
+            );
+            (self.local).insert_entry(transaction, slot, rank, Stage::Queued, None);
+            self.local.set_verification(&id, Verification::Passed);
+            self.local.set_replicated(&id, true);
+            ids.push(id);
+        }
+        for id in ids.iter().rev() {
+            self.local.remove_entry(id);
+        }
+        changes
+    }
+
+    fn create_proposal(
+        &mut self,
+        effects: &Effects,
+        client: ClientKey,
+        transaction: &Arc<VerifiedTransaction>,
+    ) -> Result<Vec<PoolChange>, SubmitError> {
         if !self.gateway_pool.unapplied_changes.is_empty() {
             return Err(SubmitError::NotSynced);
         }
         self.gateway_pool.proposal = Some(Vec::new());
-        let result = self.admit_transaction(effects, submission.transaction.clone());
+        let result = self.admit_transaction(effects, transaction.clone());
         let mut changes = self.gateway_pool.proposal.take().unwrap_or_default();
+        result?;
         // The node already tracks it, perhaps only because a peer has forwarded it.
-        if result.is_ok() && changes.is_empty() {
-            changes = self.list_unreplicated(effects, [submission.transaction.id()]);
+        if changes.is_empty() {
+            changes = self.list_unreplicated(effects, [transaction.id()]);
         }
         if let Some(change) = changes.last_mut() {
-            change.client = Some(submission.client.0);
+            change.client = Some(client.0);
         }
-        let id = submission.id;
-        result.map(|()| effects.emit(Output::Propose { id, changes }))
+        Ok(changes)
     }
 
     /// Makes the admission of `transaction`, which has passed every check, the current proposal.
@@ -334,12 +397,7 @@ impl Mempool {
                 (self.local).set_stage(&id, Stage::Suspended(now), now + RECHECK_INTERVAL);
             }
         }
-        let mut rank = self.rank_transaction(&transaction);
-        rank.speculative_root = self.find_speculative_root(now, &transaction, &Default::default());
-        if rank.speculative_root.is_some() {
-            (rank.level, rank.chain_level, rank.is_urgent) = Default::default();
-            rank.package = PackageFees::new(&transaction, rank.level);
-        }
+        let rank = self.rank_replica(effects, &transaction);
         let batch = self.views.find_batch(&id);
         let is_valid = is_current && change.is_validated && self.has_free_inputs(&transaction);
         let stage = batch.map_or(Stage::Suspended(now), Stage::Selected);
@@ -359,6 +417,17 @@ impl Mempool {
             return self.local.set_stage(&id, Stage::Queued, deadline);
         }
         self.revalidate_transactions(effects, vec![id]);
+    }
+
+    fn rank_replica(&self, effects: &Effects, transaction: &VerifiedTransaction) -> Rank {
+        let mut rank = self.rank_transaction(transaction);
+        rank.speculative_root =
+            self.find_speculative_root(effects.now, transaction, &Default::default());
+        if rank.speculative_root.is_some() {
+            (rank.level, rank.chain_level, rank.is_urgent) = Default::default();
+            rank.package = PackageFees::new(transaction, rank.level);
+        }
+        rank
     }
 
     /// Returns whether every output that `transaction` needs is listed, and no active rival spends one.

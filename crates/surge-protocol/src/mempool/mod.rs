@@ -96,7 +96,7 @@ pub use self::{
     fee_floor::FeeFloor,
     fees::STEPS_PER_BYTE,
     forwarding::EncodedTransaction,
-    gateway_pool::{GatewayPoolEvent, PoolChange},
+    gateway_pool::{GatewayPoolEvent, PoolChange, is_chainable},
     lane::HostLoad,
     message::MempoolMessage,
     pending::{

@@ -247,3 +247,33 @@ fn a_follower_bundles_what_its_leader_forwards_to_it() {
     let sealed_ids = Vec::from_iter(nodes[..2].iter().map(TestNode::get_sealed_ids));
     assert_eq!(sealed_ids, [vec![], vec![payment.id()]]);
 }
+
+#[test]
+fn one_proposal_admits_a_chain_up_to_its_first_conflict_and_leaves_no_trace() {
+    let network = create_network();
+    let mut members = create_members(&network);
+    let parent = network.create_payment(0);
+    let child = network.create_child(&parent);
+    let grandchild = network.create_child(&child);
+    let rival = network.sign_transaction(begin_child(&[&child]).set_fee_percent(200));
+    let chain = [&parent, &child, &grandchild, &rival].map(|link| (ClientKey(0), link.clone()));
+    let event = GatewayPoolEvent::ProposeChain {
+        id: SubmissionId(0),
+        chain: chain.into(),
+    };
+    send_event(&mut members[0], event);
+    let changes = members[0].proposals.pop().unwrap();
+    for member in &mut members {
+        member.advance_seconds(1);
+        assert!(!member.has_admission(&parent));
+        assert_eq!(
+            (member.list_pending(), member.get_sealed_ids()),
+            (vec![], vec![])
+        );
+        apply_changes(member, &changes, false);
+        assert_eq!(
+            member.list_pending(),
+            collect_ids([&parent, &child, &grandchild])
+        );
+    }
+}

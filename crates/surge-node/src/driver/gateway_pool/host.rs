@@ -20,12 +20,12 @@ use parking_lot::Mutex;
 use surge_api::{ApiError, NodeView};
 use surge_crypto::{Hash32, codec};
 use surge_gateway_pool::{
-    ChainPosition, Host, HostStatus, Member, Refusal, Submission, SubmitFailure,
+    ChainPosition, Decision, Host, HostStatus, Member, Refusal, Submission, SubmitFailure,
 };
 use surge_ledger::{OutputReference, VerifiedTransaction, restore_transaction};
 use surge_protocol::{
     ClientKey, Event, Problem, SubmissionId, SubmitError,
-    mempool::{GatewayPoolEvent, PoolChange},
+    mempool::{GatewayPoolEvent, PoolChange, is_chainable},
 };
 use surge_storage::AdmissionCursor;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -83,6 +83,7 @@ fn create_submission(client: ClientKey, transaction: &VerifiedTransaction) -> Su
         read_keys: (transaction.iter_dependencies())
             .flat_map(|output| [get_parent_key(output), get_key(output)])
             .collect(),
+        is_chainable: is_chainable(transaction),
     }
 }
 
@@ -202,6 +203,47 @@ impl NodeHost {
         }
     }
 
+    async fn decide_chain(&self, chain: &[Submission]) -> Result<Decision, SubmitError> {
+        // The sending member has verified the signatures.
+        let restore_submission = |submission: &Submission| {
+            restore_transaction(&submission.transaction)
+                .map(|transaction| (ClientKey(submission.client), transaction))
+        };
+        let chain: Vec<_> = chain
+            .iter()
+            .map(restore_submission)
+            .collect::<Result<_, _>>()?;
+        let (client, first) = chain.first().cloned().ok_or(SubmitError::NotSynced)?;
+        let mut changes = Vec::new();
+        if chain.len() > 1 {
+            let (id, reply) = self.shared.pool_replies.create_id();
+            drop(
+                self.submissions
+                    .send(Event::GatewayPool(GatewayPoolEvent::ProposeChain {
+                        id,
+                        chain,
+                    })),
+            );
+            changes = reply.await?.unwrap_or_default();
+        }
+        let admitted_count = changes
+            .iter()
+            .filter(|change| change.client.is_some())
+            .count();
+        if admitted_count == 0 {
+            let proposal = match self.validate_transaction(client, first.clone()).await? {
+                // It is confirmed, or the node has just begun to track the copy that an EB applied.
+                None => self.validate_transaction(client, first).await?,
+                proposal => proposal,
+            };
+            changes = proposal.unwrap_or_default();
+        }
+        Ok(Decision {
+            admitted_count: admitted_count.max(1),
+            changes: changes.iter().map(encode_change).collect(),
+        })
+    }
+
     async fn validate_transaction(
         &self,
         client: ClientKey,
@@ -243,26 +285,11 @@ impl Host for NodeHost {
         (self.shared).send_event(Event::GatewayPool(GatewayPoolEvent::SetLeader(is_leader)));
     }
 
-    fn decide_submission(
-        &self,
-        submission: Submission,
-    ) -> BoxFuture<'_, Result<Vec<Bytes>, Refusal>> {
-        let decide_submission = async move {
-            // The sending member has verified the signatures. The copy frees its connection's buffer.
-            let transaction =
-                restore_transaction(&Bytes::copy_from_slice(&submission.transaction))?;
-            let client = ClientKey(submission.client);
-            let changes = match self
-                .validate_transaction(client, transaction.clone())
-                .await?
-            {
-                // It is confirmed, or the node has just begun to track the copy that an EB applied.
-                None => self.validate_transaction(client, transaction).await?,
-                changes => changes,
-            };
-            Ok(changes.iter().flatten().map(encode_change).collect())
-        };
-        decide_submission
+    fn decide_submissions<'a>(
+        &'a self,
+        chain: &'a [Submission],
+    ) -> BoxFuture<'a, Result<Decision, Refusal>> {
+        self.decide_chain(chain)
             .map(|result| result.map_err(create_refusal))
             .boxed()
     }
