@@ -33,6 +33,9 @@ Simulated, one run each. The first two rows have 60 nodes at 15 tx/s for 300 s, 
 
 On 600 simulated nodes at 15 tx/s for 100 s, confirmation took 45.6 s at p50 and 52.2 s at p99. The checker's limit is six rounds, so it is 30 s again, as under plain Praos, where rounds of 2 s had 12 s.
 
+On 600 real processes at 2,000 tx/s without faults, confirmation's p99 was 47.8-50.0 s in five periods of 20 s. With rounds of 2 s it had been 51.1-54.1 s, but that run also landed more slowly:
+from inclusion to confirmation, p99 was 43.3-47.1 s then and 44.1-46.1 s now. One run each.
+
 ## The status after each step
 
 The first version sent every peer a status with two certificates after each step. In the small scenario of a faulty fifth on full links of 2 Mb/s, a node then received 416 kB for checkpoints instead of 235 kB,
