@@ -58,6 +58,8 @@ pub(crate) struct BodyPlan {
     pub pending: Vec<(AnnouncementId, Arc<ValidatedEb>)>,
     /// The EBs that follow `pending` and are not validated yet. `None` if the manifest has not arrived.
     pub awaited: Vec<Option<Manifest>>,
+    /// Whether the parent's producer will announce further EBs before it adopts the block.
+    pub expects_more: bool,
 }
 
 impl BlockPlan {
@@ -94,6 +96,7 @@ impl Endorsement {
         let body = announcement.as_ref().map(|plan| BodyPlan {
             pending: plan.pending.clone(),
             awaited: Vec::from_iter(awaited.iter().map(|entry| entry.manifest.clone())),
+            expects_more: self.is_tip_announcing(now, slot),
         });
         tracing::debug!(
             slot,

@@ -604,6 +604,7 @@ impl Mempool {
             blocked: self.pool.blocked().clone(),
             branch: self.views.branch.clone(),
             limits: *self.flow.limits(),
+            is_urgent_load_low: self.traffic.fits_bodies(self.flow.limits(), true),
             is_load_low: self.traffic.fits_bodies(self.flow.limits(), false),
             may_lack_copies: self.has_download_backlog() && self.claims.expects_duplicates(),
             is_lane_active: self.pool.is_lane_active(&self.views),

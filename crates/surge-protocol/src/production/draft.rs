@@ -150,11 +150,16 @@ impl Drafter {
         )
         .min(self.max_transaction_bytes);
         let pending = BranchView::new(&ledger, plan.pending);
-        let mut transactions =
-            (self
-                .mempool
-                .await_endorser_blocks(config, context, *slot, &pending, &plan.awaited))
-            .select_body(config, context, *slot, &ledger, &pending, max_bytes);
+        // Those EBs are like one whose manifest is missing.
+        let mut awaited = plan.awaited;
+        awaited.extend(
+            (plan.expects_more && self.mempool.can_avoid_future_ebs(config, *slot, &pending))
+                .then_some(None),
+        );
+        let mut transactions = (self
+            .mempool
+            .await_endorser_blocks(config, context, *slot, &pending, &awaited))
+        .select_body(config, context, *slot, &ledger, &pending, max_bytes);
         let begin_batch = || {
             let batch_context = config.create_batch_context(
                 &context.parameters,

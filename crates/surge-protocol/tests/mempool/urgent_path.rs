@@ -140,3 +140,22 @@ fn at_a_low_load_an_eb_takes_a_payment_that_blocks_keep_skipping() {
     assert!(node.should_announce());
     assert_eq!(node.select_all(), [payment.id()]);
 }
+
+#[test]
+fn under_a_gap_an_eb_takes_an_urgent_parent_only_once_the_next_leader_has_its_child() {
+    let network = surge_consensus::testing::TestNetwork::with_genesis(
+        surge_consensus::ChainRule::Pipelined,
+        &[1],
+        |genesis| genesis.set_min_gap(8),
+    );
+    let mut node = TestNode::new(&network);
+    node.reserves_for_bodies = true;
+    node.advance_seconds(1);
+    node.receive_transactions(&create_payments(&network, 100..1_500));
+    let parent = create_bid(&network, 0, 400);
+    node.receive_transactions(std::slice::from_ref(&parent));
+    node.receive_transactions(&[network.create_child(&parent)]);
+    assert!(!node.select_all().contains(&parent.id()));
+    node.advance_seconds(1);
+    assert!(node.select_all().contains(&parent.id()));
+}

@@ -10,6 +10,19 @@ use super::{MempoolSnapshot, collect_selections};
 use crate::{BranchView, mempool::pool::iter_masked};
 
 impl MempoolSnapshot {
+    /// Returns whether a body loses nothing if it takes only what an honest EB leaves to it. Otherwise
+    /// it accepts the risk of a conflict with an EB that is not announced yet.
+    pub fn can_avoid_future_ebs(
+        &self,
+        config: &ChainConfig,
+        slot: Slot,
+        pending: &BranchView,
+    ) -> bool {
+        self.is_urgent_load_low
+            && !self.may_lack_copies
+            && !self.is_quorum_missing(config, slot, pending)
+    }
+
     /// Returns a snapshot whose bodies avoid the EBs of `manifests`, which follow `pending`. If a
     /// manifest is missing, they take only what an honest EB leaves to them.
     ///

@@ -36,6 +36,8 @@ pub struct MempoolSnapshot {
     pub(super) limits: MempoolLimits,
     /// Whether bundles arrive no faster than ranking blocks can carry them.
     pub(super) is_load_low: bool,
+    /// The same for urgent bundles.
+    pub(super) is_urgent_load_low: bool,
     /// Whether bundles that this node has not downloaded yet probably repeat transactions of those that it has.
     pub(super) may_lack_copies: bool,
     pub(super) is_lane_active: bool,

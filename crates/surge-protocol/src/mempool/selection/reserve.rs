@@ -29,7 +29,19 @@ impl MempoolSnapshot {
         let mut snapshot = self.clone();
         // Under CIP-164, the block that commits an EB has no transactions.
         if config.chain_rule == ChainRule::Pipelined {
-            let candidates = self.collect_unselected(pending);
+            let mut candidates = self.collect_unselected(pending);
+            // The next leader may lack the newest children, and would then carry their urgent parents too.
+            if config.get_timing(&context.parameters).has_gap()
+                && !self.is_load_low
+                && self.can_avoid_future_ebs(config, slot, pending)
+            {
+                let min_age =
+                    Duration::from_millis(config.get_delta_ms(&context.parameters) * 3 / 5);
+                let max_time = config.get_slot_start(slot) - min_age;
+                candidates.retain(|candidate| {
+                    candidate.summary.has_urgent || candidate.arrival_time <= max_time
+                });
+            }
             for (position, level) in
                 self.select_reserved(config, context, slot, pending, &candidates)
             {
