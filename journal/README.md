@@ -95,6 +95,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [history-index](history-index.md) | One inverted index serves histories, datums, scripts and the feed. | Current |
 | [offline-keys](offline-keys.md) | The offline machine issues only a KES key, and the node archives each voting key in a file of its own. | Current |
 | [page-costs](page-costs.md) | Long lists are cached per block, histories remember row counts, and queries hold snapshots instead of locks. | Current |
+| [gateway-pool](gateway-pool.md) | The leader of a pool only proposes admissions, Raft commits them, and each member follows them on its own chain. | Current |
 | [ogmios](ogmios.md) | Ogmios and Kupo are formats over the API's queries. A follower is a cursor, and a block is encoded as its client reads. | Current |
 | [pending-feed](pending-feed.md) | One task compares the pending view with what it has reported, and routes the changes by search term. | Current |
 | [queries](queries.md) | Queries read immutable views, on threads apart from the state machine. | Current |
