@@ -20,6 +20,9 @@ const MAX_SIGNATURE_BATCH_COST: Duration = cost::VERIFY_TRANSACTION.saturating_m
 /// A priority or a source with this much delay or queued work takes no optional work.
 pub(crate) const MAX_BACKLOG: Duration = Duration::from_secs(2);
 
+/// The period over which the run time of jobs is averaged.
+const BUSY_PERIOD: Duration = Duration::from_secs(4);
+
 /// The jobs of one priority, oldest first.
 #[derive(Debug, Default)]
 struct JobQueue {
@@ -78,6 +81,9 @@ pub struct JobScheduler {
     overrun_ratio: f64,
     /// The greatest estimate among the recent jobs of `overrun_ratio`.
     max_sampled_cost: Duration,
+    /// The run time of finished jobs, which decays with [`BUSY_PERIOD`], and when it last decayed.
+    busy_time: Duration,
+    decay_time: Timestamp,
     /// When bundles last waited for the CPU, if that is scarce.
     shortage_time: Option<Timestamp>,
     cancelled_count: u64,
@@ -187,6 +193,12 @@ impl JobScheduler {
         };
         self.is_dirty = true;
         let run_time = now.duration_since(job.start_time);
+        if matches!(
+            job.priority.get_pool(),
+            WorkerPool::Ledger | WorkerPool::Bulk
+        ) {
+            (self.busy_time, self.decay_time) = (self.get_busy_time(now) + run_time, now);
+        }
         // A short job mostly measures the latency of a wake-up.
         let ratio = run_time
             .saturating_sub(job.cost)
@@ -209,6 +221,20 @@ impl JobScheduler {
     /// Returns how many times longer than their estimates ledger jobs have recently taken, or else 1.
     pub fn get_slowdown(&self) -> f64 {
         1.0 + self.overrun_ratio
+    }
+
+    fn get_busy_time(&self, now: Timestamp) -> Duration {
+        let age = now.duration_since(self.decay_time);
+        (self.busy_time).mul_f64((-age.div_duration_f64(BUSY_PERIOD)).exp())
+    }
+
+    /// Returns the slowdown if jobs have recently run most of the time, and otherwise 1. One large EB
+    /// on a busy host raises the slowdown for seconds, although the workers then idle again.
+    pub fn get_sustained_slowdown(&self, now: Timestamp) -> f64 {
+        match self.is_cpu_scarce() || self.get_busy_time(now) >= BUSY_PERIOD * 3 / 4 {
+            true => self.get_slowdown(),
+            false => 1.0,
+        }
     }
 
     /// Returns whether the node should omit work that only saves latency.

@@ -440,8 +440,8 @@ impl Mempool {
             self.next_backlog_time = effects.now + MAINTENANCE_INTERVAL;
             // Bundles also wait for the CPU after their verification, because a slow pool selects smaller EBs.
             let selection_cost = limits.estimate_selection_cost(lane.backlog.unselected_bytes);
-            let job_wait =
-                load.job_wait + selection_cost.mul_f64(effects.jobs.get_slowdown() - 1.0);
+            let slowdown = effects.jobs.get_sustained_slowdown(effects.now);
+            let job_wait = load.job_wait + selection_cost.mul_f64(slowdown - 1.0);
             (effects.jobs).update_shortage(effects.now, job_wait, lane::MAX_OUTAGE);
             let is_slow = effects.jobs.is_cpu_scarce() || job_wait > 2 * lane::TARGET_WAIT;
             let own_pool = self.views.find_pool(&self.bundler.get_origin());

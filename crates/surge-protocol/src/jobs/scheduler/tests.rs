@@ -121,6 +121,22 @@ fn a_shortage_needs_slow_jobs_that_wait_and_outlasts_the_wait() {
 }
 
 #[test]
+fn a_slowdown_is_sustained_only_while_jobs_run_most_of_the_time() {
+    for (period_ms, expected) in [(1_000, false), (200, true)] {
+        let mut scheduler = JobScheduler::new(4);
+        let mut now = START;
+        for _ in 0..50 {
+            scheduler.add_job(now, create_job("validate", Uncertified, 20));
+            let worker = scheduler.start_job(now).unwrap().worker;
+            scheduler.finish_job(now + Duration::from_millis(200), worker);
+            now += Duration::from_millis(period_ms);
+        }
+        assert!(scheduler.get_slowdown() > 6.0);
+        assert_eq!(scheduler.get_sustained_slowdown(now) > 1.0, expected);
+    }
+}
+
+#[test]
 fn short_jobs_between_long_ones_barely_change_the_slowdown() {
     let mut scheduler = JobScheduler::new(4);
     for (cost_ms, run_time_ms) in [(200, 200), (1, 30), (1, 30), (1, 30)] {
