@@ -145,13 +145,15 @@ Logs of [all 600 nodes](full-size.md#why-an-outage-lasts) showed five causes tha
 
 | Cause on 600 processes | Change | Effect |
 |---|---|---|
-| Other tenants and 200 restarts made 10-45% of the nodes take the quorum for slow, although their jobs waited 25 ms. Those saw no outage, cut their capacity to a quarter, and refused load for 150 s | Reports count only if certificates are late while checkpoints continue | Not reproduced in the simulator |
+| Other tenants and 200 restarts made 10-45% of the nodes take the quorum for slow, although their jobs waited 25 ms. Those saw no outage, cut their capacity to a quarter, and refused load for 150 s | Reports count only while checkpoints continue. A node reports a shortage only once its jobs have run for most of 4 s | Not reproduced in the simulator |
 | The survivors had spread 22 MB, which the returning voters had to download first | They stop at D of the capacity if checkpoints have stopped | With the next row: payments of the first 20 s after the return, p50 from 24.5 to 14.0 s |
 | A parent that another node asked for waited behind all local dependents, beyond its child's 45 s of retries | A class and an allowance for such parents | With the previous row: 546 refused rows fell to 39 |
-| Nothing was certified for 17 s after the return, because the live branch held EBs that the returning voters had missed | Without a quorum, EBs are small and are bypassed after 3.3 s | Alone: 188 instead of 44 scaled tx/s landed in the first 20 s, although other builds without it had 170-180 |
+| Nothing was certified for 17 s after the return, because the live branch held EBs that the returning voters had missed | While checkpoints have stopped too, EBs are small and are bypassed after 3.3 s | Alone: 188 instead of 44 scaled tx/s landed in the first 20 s, although other builds without it had 170-180 |
 | Keys of missing parents took 45 kB/s of each link, and bundles were as small as without a backlog | Five peers get each key. A node with a backlog seals every 3 s | Needs hundreds of nodes |
 
 The backlog's gain then yielded sooner: a margin of 0.45 instead of 0.3, and a steeper response to the link's queue. With the parents' allowance no longer stopped by that queue, independent payments from 30 s after the return had a p99 of 10.4 s instead of 16.7 s, at the same rate.
+
+The first version (`6b4e6909`) also waited for a lag of three quarters of D. A real shortage then admitted 8 s more, and landed 40 instead of 50 tx/s in `slow_hosts`, so the reports themselves had to become right.
 
 **Wrong guess:** that dependents wait long because the spare capacity goes to the wrong nodes. An allowance in proportion to each node's dependents (`7f7adb5f`, removed) left their p99 at 84-97 s in four variants, and refused 19-115 rows instead of 2.
 

@@ -100,6 +100,8 @@ pub(crate) struct Endorsement {
     pub validation_window: Option<u64>,
     /// The rate at which the quorum certifies a backlog, relative to that of this node's link.
     pub capacity_fraction: f64,
+    /// Whether checkpoints have stopped, or have only just resumed.
+    pub has_absent_voters: bool,
     /// The time for which bundles wait for this node's downlink.
     pub download_wait: Duration,
     /// Whether the last certificate came after the end of its route.
@@ -149,6 +151,7 @@ impl Endorsement {
             has_overdue_eb: false,
             validation_window: None,
             capacity_fraction: 1.0,
+            has_absent_voters: false,
             download_wait: Duration::ZERO,
             are_votes_polled: false,
             equivocations: EquivocationDetector::default(),

@@ -425,7 +425,7 @@ impl Endorsement {
     /// cannot vote for an EB that they missed, and would block its descendants until that deadline.
     fn is_probing(&self, now: Timestamp) -> bool {
         self.config.chain_rule == ChainRule::Pipelined
-            && self.validation_window.is_none()
+            && self.has_absent_voters
             && self.is_quorum_lost(now)
     }
 

@@ -58,7 +58,7 @@ pub(super) enum LaneState {
 pub(super) struct LaneMonitor {
     limits: MempoolLimits,
     pub slow_quorum: SlowQuorumDetector,
-    /// Whether peers report a slow quorum, and the certificates bear that out.
+    /// Whether peers report a slow quorum, and it is not absent.
     is_quorum_slow: bool,
     /// When the quorum was last absent, which stops checkpoints too.
     absence_time: Timestamp,
@@ -127,6 +127,11 @@ impl LaneMonitor {
 
     pub fn is_quorum_slow(&self) -> bool {
         self.is_quorum_slow
+    }
+
+    /// Returns whether checkpoints have stopped, or have only just resumed.
+    pub fn has_absent_voters(&self) -> bool {
+        self.now < self.absence_time + self.limits.certification_delay
     }
 
     pub fn leaves_backlog(&self) -> bool {
@@ -231,18 +236,17 @@ impl LaneMonitor {
         self.estimator.add_sample(&self.limits, sample);
     }
 
-    /// Busy hosts report a shortage although they keep up, most of all while nodes restart. So the
-    /// reports count only once certificates are late while the quorum still votes for checkpoints.
+    /// Hosts are busy while nodes restart, and a slow quorum still votes for checkpoints. So reports
+    /// of a shortage must not hide an outage that has stopped those.
     fn update_slow_verdict(&mut self) -> bool {
         let (now, delay) = (self.now, self.limits.certification_delay);
         if self.load.checkpoint_age > 2 * delay {
             self.absence_time = now;
         }
         let is_voting = !self.is_paused() || self.load.checkpoint_age + delay / 2 < self.pause;
-        let has_evidence = is_voting && self.get_lag() > delay * 3 / 4;
         self.is_quorum_slow = self.slow_quorum.is_quorum_slow()
             && self.absence_time + MAX_WAIT < now
-            && (self.is_quorum_slow || has_evidence);
+            && (self.is_quorum_slow || is_voting);
         self.is_quorum_slow
     }
 

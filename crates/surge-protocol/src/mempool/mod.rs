@@ -581,6 +581,11 @@ impl Mempool {
             .then(|| lane.get_window_bytes() as u64)
     }
 
+    /// Returns whether the quorum lacks voters, or they have only just returned.
+    pub fn has_absent_voters(&self) -> bool {
+        self.flow.lane.has_absent_voters()
+    }
+
     /// Returns the lane's capacity relative to that of the links and the byte budget.
     pub fn get_capacity_fraction(&self) -> f64 {
         let lane = &self.flow.lane;

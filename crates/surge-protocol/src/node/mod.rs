@@ -249,6 +249,7 @@ impl Node {
         );
         (self.sync).check_evidence(effects, &self.finality, &self.clock);
         self.endorsement.validation_window = self.mempool.get_validation_window();
+        self.endorsement.has_absent_voters = self.mempool.has_absent_voters();
         self.endorsement.capacity_fraction = self.mempool.get_capacity_fraction();
         self.endorsement.download_wait = self.mempool.get_download_wait();
         self.endorsement.handle_tick(effects);

@@ -316,8 +316,10 @@ const SLOW_REPORT: CpuReport = CpuReport {
 fn reports_of_a_slow_quorum_hide_no_outage_that_also_stops_checkpoints() {
     let network = create_slow_network();
     let mut node = TestNode::new(&network);
-    report_from_pools(&network, &mut node, 12, 0..12, SLOW_REPORT);
     for second in 0..40 {
+        if second == 10 {
+            report_from_pools(&network, &mut node, 12, 0..12, SLOW_REPORT);
+        }
         node.load.checkpoint_age = Duration::from_secs(second as u64);
         node.receive_transactions(&create_payments(&network, 8 * second..8 * second + 8));
         node.advance_seconds(1);
@@ -327,20 +329,6 @@ fn reports_of_a_slow_quorum_hide_no_outage_that_also_stops_checkpoints() {
     // The quorum returns, and certifies checkpoints before it has the bundles.
     node.load.checkpoint_age = Duration::ZERO;
     node.advance_seconds(15);
-    assert_eq!(node.get_metric("mempool_capacity_bytes"), SLOW_BYTES_PER_S);
-}
-
-#[test]
-fn reports_of_a_slow_quorum_change_nothing_while_certificates_are_timely() {
-    let network = create_slow_network();
-    let mut node = TestNode::new(&network);
-    report_from_pools(&network, &mut node, 12, 0..12, SLOW_REPORT);
-    for step in 0..20 {
-        node.receive_transactions(&create_payments(&network, 8 * step..8 * step + 8));
-        node.commit_pool();
-        node.advance_seconds(2);
-        assert_eq!(node.mempool.get_validation_window(), None, "step {step}");
-    }
     assert_eq!(node.get_metric("mempool_capacity_bytes"), SLOW_BYTES_PER_S);
 }
 

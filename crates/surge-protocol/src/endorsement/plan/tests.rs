@@ -223,9 +223,11 @@ fn block_bypasses_a_new_descendant_of_an_awaited_eb_until_it_has_the_manifest() 
 }
 
 #[test]
-fn without_a_quorum_an_eb_is_small_and_is_bypassed_before_its_deadline() {
-    for is_quorum_lost in [false, true] {
+fn while_voters_are_absent_an_eb_is_small_and_is_bypassed_before_its_deadline() {
+    for (is_quorum_lost, has_absent_voters) in [(false, true), (true, false), (true, true)] {
         let mut fixture = Fixture::new();
+        fixture.endorsement.has_absent_voters = has_absent_voters;
+        let is_probing = is_quorum_lost && has_absent_voters;
         let failed = fixture.announce_eb(None);
         let probe = fixture.announce_eb(None);
         let result = fixture.start_validation(probe);
@@ -235,14 +237,14 @@ fn without_a_quorum_an_eb_is_small_and_is_bypassed_before_its_deadline() {
             (entry.vote, entry.time) = (VoteState::Voted, entry.time - Duration::from_secs(20));
         }
         assert_eq!(fixture.plan_eb_tip(Duration::from_secs(2)), Some(probe));
-        let expected = (!is_quorum_lost).then_some(probe);
+        let expected = (!is_probing).then_some(probe);
         assert_eq!(fixture.plan_eb_tip(Duration::from_secs(4)), expected);
 
         let (config, now) = (&fixture.network.config, fixture.effects.now);
         let parameters = &config.initial_parameters;
         let plan =
             (fixture.endorsement).plan_announcement(parameters, config.get_slot(now), &[], 0);
-        assert_eq!(plan.unwrap().available_bytes <= 550_000, is_quorum_lost);
+        assert_eq!(plan.unwrap().available_bytes <= 550_000, is_probing);
     }
 }
 
