@@ -253,7 +253,6 @@ impl Node {
         self.endorsement.capacity_fraction = self.mempool.get_capacity_fraction();
         self.endorsement.download_wait = self.mempool.get_download_wait();
         self.endorsement.handle_tick(effects);
-        (self.votes).update_suspects(|peer| self.diffusion.is_suspect(peer));
         self.votes.handle_tick(effects);
         let load = HostLoad {
             download_backlog_bytes: self.diffusion.download_backlog_bytes(),

@@ -169,7 +169,7 @@ impl Collector {
         tree_index: u8,
     ) {
         self.queue_votes(effects.now, peer, votes);
-        self.relay.add_to_tree(peer, tree_index, votes);
+        self.relay.add_to_tree(tree_index, votes);
         self.relay_votes(effects, peers);
         self.start_vote_verification(effects);
     }

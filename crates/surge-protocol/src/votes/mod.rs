@@ -124,11 +124,6 @@ impl VotePool {
         }
     }
 
-    /// Sets the peers that are expected to drop votes.
-    pub fn update_suspects(&mut self, is_suspect: impl Fn(PeerId) -> bool) {
-        self.peers.update_suspects(is_suspect);
-    }
-
     /// Drops all state of `peer`.
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.peers.remove(peer);

@@ -26,8 +26,6 @@ struct Peer {
     reply_timeout: Duration,
     suspended_until: Timestamp,
     reply_count: u32,
-    /// Whether the peer spams or withholds data, and is therefore expected to drop votes.
-    is_suspect: bool,
 }
 
 #[derive(Debug, Default)]
@@ -42,7 +40,6 @@ impl PeerSet {
                 reply_timeout,
                 suspended_until: Timestamp::default(),
                 reply_count: 0,
-                is_suspect: false,
             },
         );
     }
@@ -53,16 +50,6 @@ impl PeerSet {
 
     pub fn contains(&self, peer: PeerId) -> bool {
         self.0.contains_key(&peer)
-    }
-
-    pub fn update_suspects(&mut self, is_suspect: impl Fn(PeerId) -> bool) {
-        for (&id, peer) in &mut self.0 {
-            peer.is_suspect = is_suspect(id);
-        }
-    }
-
-    pub fn is_suspect(&self, peer: PeerId) -> bool {
-        self.0.get(&peer).is_some_and(|peer| peer.is_suspect)
     }
 
     /// Sends `message` to every peer that satisfies `is_recipient`.
@@ -77,7 +64,7 @@ impl PeerSet {
         }
     }
 
-    /// Returns at most `count` random peers outside `excluded`. Suspects come last.
+    /// Returns at most `count` random peers outside `excluded`.
     pub fn draw_peers(
         &self,
         effects: &mut Effects,
@@ -92,7 +79,6 @@ impl PeerSet {
         );
         if peers.len() > count {
             peers.shuffle(&mut effects.rng);
-            peers.sort_by_key(|&peer| self.is_suspect(peer));
             peers.truncate(count);
         }
         peers

@@ -15,9 +15,6 @@ use crate::{Effects, PeerId, Priority, WireVersion};
 /// every tree, so without a limit a peer could make this node send three times what it received.
 const MAX_SPREAD_VOTES_PER_PEER: usize = 8;
 
-/// Further peers that get the votes whose upstream is a suspect. Each may be in the node's own subtree.
-const DETOUR_PEER_COUNT: usize = 2;
-
 /// The seats whose votes go to one destination. Each is sent once, when its vote is verified.
 #[derive(Debug)]
 struct SeatQueue {
@@ -56,8 +53,6 @@ pub(super) struct Relay {
     subject: VoteSubject,
     pub upstreams: Upstreams,
     tree_queues: [SeatQueue; TREE_COUNT],
-    /// For each tree, the peers that have sent votes along it.
-    children: [Vec<PeerId>; TREE_COUNT],
     /// The votes of this node's producers, which have too few peers to spread them.
     producer_queue: SeatQueue,
     spread_counts: BTreeMap<PeerId, usize>,
@@ -69,20 +64,15 @@ impl Relay {
             subject,
             upstreams: Upstreams::default(),
             tree_queues: std::array::from_fn(|_| SeatQueue::new(seat_count)),
-            children: Default::default(),
             producer_queue: SeatQueue::new(seat_count),
             spread_counts: BTreeMap::new(),
         }
     }
 
     /// Queues `votes` for the tree at `tree_index`, if that exists.
-    pub fn add_to_tree(&mut self, peer: PeerId, tree_index: u8, votes: &[Vote]) {
+    pub fn add_to_tree(&mut self, tree_index: u8, votes: &[Vote]) {
         if let Some(queue) = self.tree_queues.get_mut(usize::from(tree_index)) {
             queue.add_votes(votes);
-            let children = &mut self.children[usize::from(tree_index)];
-            if !children.contains(&peer) {
-                children.push(peer);
-            }
         }
     }
 
@@ -115,13 +105,6 @@ impl Relay {
             if let Some(peer) = upstream {
                 let votes = queue.take_verified(tally);
                 send_routed_votes(effects, peer, self.subject, &votes, Some(index));
-                if peers.is_suspect(peer) && !votes.is_empty() {
-                    let mut excluded = self.children[usize::from(index)].clone();
-                    excluded.push(peer);
-                    for peer in peers.draw_peers(effects, DETOUR_PEER_COUNT, &excluded) {
-                        send_routed_votes(effects, peer, self.subject, &votes, Some(index));
-                    }
-                }
             }
         }
         let votes = self.producer_queue.take_verified(tally);

@@ -269,7 +269,7 @@ impl BundleGossip {
 
     /// Sends the coalesced requests, and the offers that are due.
     pub fn send_inventories(&mut self, effects: &mut Effects, mesh: &mut Mesh) {
-        self.subscriptions.announce_pause(effects.now, &self.offers);
+        self.subscriptions.announce_pause(effects.now);
         for index in mesh.members().iter() {
             let peer = &mesh[index];
             let are_offers_due = (!peer.unsent_offers.is_empty()

@@ -100,7 +100,6 @@ impl Subscribers {
         (self.origin_allowances.get_mut(&offer.origin()))
             .is_none_or(|allowance| allowance.has_tokens(now))
             && (origins.get_rank(offer)).is_some_and(|rank| rank <= MAX_PUSHED_RANK)
-            && origins.is_regular(offer)
     }
 
     /// Pushes `bundle` to the subscribers outside `holders`, and returns those that it was sent to.

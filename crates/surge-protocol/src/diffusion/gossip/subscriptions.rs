@@ -12,7 +12,6 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use rand::Rng;
 use surge_consensus::Timestamp;
 
-use super::OfferTable;
 use crate::diffusion::{BundleOffer, OriginHint, ShortId, SubscriptionChange};
 use crate::requests::{Mesh, PeerIndex, PeerSet};
 use crate::{Effects, WireVersion, peers::MAX_PEERS};
@@ -40,7 +39,6 @@ pub(in crate::diffusion) struct Subscriptions {
     awaited: BTreeMap<ShortId, AwaitedBundle>,
     deferred_counts: [usize; MAX_PEERS],
     unsent_changes: BTreeMap<PeerIndex, SubscriptionChange>,
-    paused_at: Timestamp,
     paused_until: Timestamp,
     /// The peers that were last told to pause.
     paused_peers: PeerSet,
@@ -55,7 +53,6 @@ impl Subscriptions {
             awaited: BTreeMap::new(),
             deferred_counts: [0; MAX_PEERS],
             unsent_changes: BTreeMap::new(),
-            paused_at: Timestamp::default(),
             paused_until: Timestamp::default(),
             paused_peers: PeerSet::default(),
             late_push_count: 0,
@@ -78,9 +75,7 @@ impl Subscriptions {
     /// Keeps `offer` until its bundle is pushed or late. Returns false if no push is expected.
     pub fn defer_offer(&mut self, now: Timestamp, peer: PeerIndex, offer: BundleOffer) -> bool {
         let source = self.get_source(offer.origin());
-        // Pushes continue until the sources have learned of a pause.
-        let is_paused = self.is_paused(now) && self.paused_at + PUSH_TIMEOUT <= now;
-        if (source.is_none() || is_paused) && !self.awaited.contains_key(&offer.id()) {
+        if (source.is_none() || self.is_paused(now)) && !self.awaited.contains_key(&offer.id()) {
             return false;
         }
         if self.deferred_counts[peer] < MAX_DEFERRED_OFFER_COUNT {
@@ -183,16 +178,12 @@ impl Subscriptions {
 
     /// Makes the sources offer their bundles for at least `duration`.
     pub fn pause_pushes(&mut self, now: Timestamp, duration: Duration) {
-        if !self.is_paused(now) {
-            self.paused_at = now;
-            self.pause_count += u64::from(!self.sources.is_empty());
-        }
+        self.pause_count += u64::from(!self.is_paused(now) && !self.sources.is_empty());
         self.paused_until = self.paused_until.max(now + duration);
     }
 
-    /// Queues the start of a pause for the sources, or its end for the peers that were told of it. They
-    /// must then skip the bundles in `offers`, which this node requests.
-    pub fn announce_pause(&mut self, now: Timestamp, offers: &OfferTable) {
+    /// Queues the start of a pause for the sources, or its end for the peers that were told of it.
+    pub fn announce_pause(&mut self, now: Timestamp) {
         let is_paused = self.is_paused(now);
         if is_paused != self.paused_peers.is_empty() {
             return;
@@ -205,14 +196,6 @@ impl Subscriptions {
             .collect();
         for peer in (mem::replace(&mut self.paused_peers, sources) | sources).iter() {
             self.unsent_changes.entry(peer).or_default().is_paused = Some(is_paused);
-        }
-        for (offer, holders) in offers.iter_offers().filter(|_| !is_paused) {
-            if let Some(source) = self.get_source(offer.origin())
-                && !holders.contains(source)
-            {
-                let change = self.unsent_changes.entry(source).or_default();
-                change.skipped_ids.push(offer.id());
-            }
         }
     }
 
