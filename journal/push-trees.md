@@ -55,6 +55,8 @@ With a fifth of the stake Byzantine, 39% of the real pushes were late, because h
 adds to the load. A node therefore ends its subscriptions while sources miss an eighth of the bundles. That rule's own gain is not measured.
 At first it applied without a backlog too. Pushes also miss while trees form, so 600 nodes [ended their subscriptions every 6.5 s](full-size.md#push-trees-that-form-again), and p99 without faults was 7.1 s instead of 5.0 s.
 
+[A pause that keeps the sources](faulty-fifth.md#trees-copies-and-the-quorums-margin) has since replaced that rule.
+
 Before it, on 120 simulated nodes under that attack, honest nodes had a p99 of 13.1 s with trees and delegation and 16.4 s without, at 1.45 and 1.42 IP bytes per payload byte.
 
 ## Limits
