@@ -208,7 +208,7 @@ def main() -> int:
         with ExitStack() as cleanup:
             load = send_mixed_load(history, [balancer] * TRADER_COUNT, faucet, fund)
             traders = cleanup.enter_context(load)
-            cleanup.enter_context(observe_wallets(history, traders))
+            cleanup.enter_context(observe_wallets(history, members, traders))
             executor = cleanup.enter_context(ThreadPoolExecutor(TRADER_COUNT))
             for trader in traders:
                 trader.batch_size, trader.padding_bytes = BATCH_SIZE, PADDING_BYTES

@@ -301,12 +301,13 @@ class Observer:
 
 
 @contextmanager
-def observe_wallets(history: History, traders: list[Trader]) -> Iterator[None]:
-    nodes, stop = [trader.node for trader in traders], threading.Event()
-    with ThreadPoolExecutor(3 * len(nodes)) as executor, ExitStack() as cleanup:
+def observe_wallets(history: History, nodes: list[Node], traders: list[Trader]) -> Iterator[None]:
+    """One follower stays at each of `nodes`, so that the record has every fork."""
+    stop = threading.Event()
+    with ThreadPoolExecutor(4 * len(nodes)) as executor, ExitStack() as cleanup:
         futures = [executor.submit(follow_chain, history, nodes, stop)]
+        futures += [executor.submit(follow_chain, history, [node], stop) for node in nodes]
         for trader in traders:
-            futures.append(executor.submit(follow_chain, history, [trader.node], stop))
             futures.append(executor.submit(Observer(history, trader, traders).run_until, stop))
         for is_confirmed in (False, True):
             arguments = (history, nodes, traders[is_confirmed].address, is_confirmed, stop)

@@ -85,7 +85,7 @@ def start_audit(
         if has_mixed_load:
             load = send_mixed_load(history, nodes, faucet, audit.funds.pop())
             audit.traders = cleanup.enter_context(load)
-            cleanup.enter_context(observe_wallets(history, audit.traders))
+            cleanup.enter_context(observe_wallets(history, nodes, audit.traders))
         audit.check_confirmation()
         yield audit
         cleanup.close()
