@@ -172,4 +172,5 @@ timeouts, and refuse it until the quorum has been disconnected for 10 s.
 ## A ban at a change of timing
 
 After the push trees and the shorter lane, 1 of 1,500 seeds failed. In seed 1399, six nodes banned one peer for a header inside the gap, in the fifth slot of the first epoch with a gap.
-The only node that banned nobody ran `unseen_bodies` and `hidden_bodies`, and no node logged that block as forged. So a faulty behaviour probably signs without the new gap, and the ban is right. That is not confirmed.
+The testbed was wrong, and the ban was right. `hidden_bodies` chose its elections by the gap of the tip's epoch, and so signed slot 904 on a parent of slot 898 under a new gap of 7.
+It now uses the gap of the election's epoch, and with only that change the seed passes.
