@@ -22,6 +22,8 @@ use crate::{ChainView, Effects};
 /// Depth is counted from the newest block that is this many times Δ older than the round. Counting
 /// from the tip would split the vote whenever a block is in transit at the start of a round.
 const CUTOFF_DELTA_COUNT: u64 = 2;
+/// A source that has been deep for this many half rounds has missed one. Its links count depth from a round earlier.
+const OLD_SOURCE_HALF_ROUND_COUNT: u64 = 7;
 
 #[derive(Debug)]
 pub(super) struct Rounds {
@@ -330,7 +332,17 @@ impl Rounds {
         let round_start = config.get_round_start(round);
         let round_slot = config.get_slot(round_start);
         let timing = config.get_timing(view.tip().praos.get_parameters(config, round_slot));
-        let cutoff_slot = round_slot.saturating_sub(CUTOFF_DELTA_COUNT * timing.delta_slots);
+        // Under a gap, slow pools lack a recent block in most rounds, and would nominate another one.
+        // The source shows a failed round for two more rounds, and is the same for all voters of a link.
+        let round_slots = config.count_slots(timing.checkpoint_round_ms);
+        let is_source_old = (view.get_block(state.justified.height + timing.confirmation_depth))
+            .is_some_and(|block| {
+                block.slot + round_slots * OLD_SOURCE_HALF_ROUND_COUNT / 2 < round_slot
+            });
+        let has_failed_round = is_source_old || !proofs.has_consecutive_rounds();
+        let margin_slots = CUTOFF_DELTA_COUNT * timing.delta_slots
+            + round_slots * u64::from(timing.has_gap() && has_failed_round);
+        let cutoff_slot = round_slot.saturating_sub(margin_slots);
         let cutoff_height = find_height_in_slot(view, unexecuted_slots, cutoff_slot);
         let blocks = iter::once(&view.confirmed).chain(&view.unconfirmed).rev();
         let chain = blocks.map(|block| Checkpoint::from_block(block, round));
