@@ -41,3 +41,5 @@ from inclusion to confirmation, p99 was 43.3-47.1 s then and 44.1-46.1 s now. On
 The first version sent every peer a status with two certificates after each step. In the small scenario of a faulty fifth on full links of 2 Mb/s, a node then received 416 kB for checkpoints instead of 235 kB,
 and that scenario's test failed. The vote pool floods those certificates anyway, so the status now waits for the round's last step. Over seeds 0-7, the attack's p99 had a mean of 16.0 s with rounds of 2 s,
 18.1 s with the first version and 17.0 s now. Single seeds range from 11 to 24 s, so those differences are within the noise.
+
+Pools that adopt blocks over 2Δ late split most rounds with a new nominee, so after a failed round a link [nominates an older block](minimum-gap.md#conditions-for-the-default).

@@ -5,11 +5,11 @@ A faster lottery needs block rate × Δ ≤ 0.25, so 1.2 s blocks need a Δ of 0
 
 | Option (modelled) | p99 wait | Stake bound | Verdict |
 |---|---:|---:|---|
-| Plain Praos, 2.5 s | 11.4 s | 46.9% | The default |
+| Plain Praos, 2.5 s | 11.4 s | 46.9% | The former default |
 | Plain Praos, 1.2 s | 5.4 s | 43% at a Δ of 0.625 s | Too weak at the measured Δ |
 | An election rate that rises with the gap | 3.4 s | 47.2% | Less gain, and no simpler argument |
 | Ring tickets, or a shuffle of leaders | 1.2 s, 0.6 s | 50%, while leaders stay hidden | New cryptography, and an anonymous relay or 16 kB per block |
-| **A gap of 8 slots, f = 1/4** | **2.9 s** | **50% up to a delay of 1 s** | Built, and off by default. Weaker than plain Praos above 1.2 s |
+| **A gap of 8 slots, f = 1/4** | **2.9 s** | **50% up to a delay of 1 s** | The default. Weaker than plain Praos above 1.2 s |
 
 [docs/security.md](../docs/security.md#the-minimum-gap) has the argument. Its growth rows are `compute_stake_bound`. Its settlement rows are the Chernoff bound,
 at a risk of 10⁻⁹, on a race in which each block takes max(gap, delay) slots for the honest chain, or the gap for the adversary, plus a geometric wait, and the adversary
@@ -103,10 +103,50 @@ signs both branches, and wins every open tie. As a check, we sampled 10⁸ slots
 at 46% of stake, one occurs within about 5,800 honest blocks except with probability 10⁻⁹, and three hours have 6,200. That check omits the nominee.
 The former step 4 demanded an isolated leader and a margin of one delay. It needed 7,400 blocks at only 30% of stake, so it proved nothing useful: the tie rule is what makes the argument tight.
 
+## The fee war
+
+The gap first missed one condition: in the scenario of the test `fee_war`, on 8 nodes with 2.5 Mb/s, it was the weaker rule. `e5d38b9e` therefore reverted the default.
+**Wrong guess:** we blamed forwarded transactions and pushes that no receiver paces. A trace showed that they were late symptoms. 28% of all bundle bytes were copies, mostly urgent ones, which skipped the wait for their claims.
+The rule that admits them counts pending bytes, so faster blocks let more through. The links then had seconds of backlog, EBs took 4-7 s to validate, and each leader replaced its predecessor's EB by a larger one.
+
+Simulated, 2 to 5 of the seeds 0-4 per row, all of which were used for tuning. Each row adds to the previous one, except the second. The variants were switches in a working tree, and the losing ones have no commit.
+
+| Change | Bound | Δ, s | Landed tx/s | Copies | Certified EBs |
+|---|---:|---:|---:|---:|---:|
+| Plain Praos, before | 45.6-46.8% | 0.69-0.87 | 51 | 15-18% | 61-83% |
+| The gap, before | 41.1-49.3% | 1.1-3.2 | 30-37 | 22-33% | 22-57% |
+| The measured downlink queue, alone | 48.0-49.7% | 0.86-1.3 | 24-38 | 22-32% | 21-32% |
+| Urgent copies wait for their claims, alone | 49.2-50% | 0.64-1.0 | 51-54 | 5-10% | 69-80% |
+| Both | 49.9-50% | 0.61-0.65 | 49-52 | 5-7% | 51-67% |
+| Leaders await an EB without a recent certificate, and for twice their backlog | 49.9-50% | 0.60-0.79 | 50-53 | 5-8% | 73-80% |
+| A body is empty while a missing bundle may repeat its transactions | 50% | 0.52-0.63 | 52-54 | 4-9% | 89-93% |
+
+The last two rows also limited the weight to 1 on a congested host. That limit, a lower floor for the host's gain, a narrower or wider urgent class, a least age of an EB's bundles and a limit on one EB gained nothing clear, and were dropped.
+A claim wait of one round trip instead of two removed almost no copy. The first measurement of the queue counted inbound peers, so a few small pools could have stopped a node's downloads.
+Credit from the receiver was not built: it needs the link's true rate, and no credit stops a faulty peer's packets. The simulator's link model is unchanged.
+
+**Still open:** on about a third of the seeds, the p99 of the highest fees is 29-39 s instead of 13-17 s. Those rows are sent in the first 40 s, and wait in the entry node's queue.
+
+## A storm of siblings
+
+With the default body on 2 Mb/s links, blocks took longer than the gap, so every leader forged a full sibling, which kept the links full. 68% of the blocks were orphaned, and the bound was 13.5%.
+A producer now fits its body to its link, and shrinks it while most blocks are late. With that and the changes above, 17% are orphaned, and the bound is 49.8%.
+Shrinking in proportion to each late block was rejected: a quarter of the stake can release enough blocks late to hold it down.
+
+## Proposals
+
+A proposal can no longer lower Δ below 625 ms, or keep a depth of 20 under a gap. A disputed change of the block rate remains a weak point, for lack of a sound rule:
+
+| Option | Why not |
+|---|---|
+| Refuse a fork that is `security_parameter` deep and has another timing | A node that syncs during the attack takes the private chain, and could then never leave it |
+| Weight each block by its epoch's mean interval | A chain with a gap loses less than its absent stake, so 42% of stake would reach 0.70 of the full weight, against about 0.5 for an honest lottery |
+
 ## Conditions for the default
 
-**One condition fails, so plain Praos stays the default.** In every scenario with a quarter of a core, the gap's bound must be at least the lottery's, and in a scaled fee war it is not.
-`7bb730df` is the change of the default, with its documents and scenario limits, and a later commit reverts it. Apply it again, without its gap of 1 in the test `fee_war`, once that test passes with a gap.
+In every scenario with a quarter of a core, the gap's bound must be at least the lottery's. **That is sampled, not run for every scenario file.**
+On 600 processes, with 24% of stake, `sibling_blocks` had a Δ of 0.52 s and `late_release` one of 0.63 s, both with a bound of 50%. Of 83,000 rows each, they missed 7 and 2, and the period without faults missed 18 of 184,000.
+Two submissions were refused under the first attack, none under the second, and 20 without faults.
 
 Simulated, one run each, seed 1, shortened to 70-120 s on 10-24 nodes, at commits between `4f984714` and `7bb730df`. Plain Praos is always below 50%, so it ran only where that matters.
 Small meshes understate Δ. The other scenarios were not run: most have the same traffic, with outages that the bound excludes.
@@ -122,12 +162,6 @@ Small meshes understate Δ. The other scenarios were not run: most have the same
 | `gap/unseen-bodies`, `clock-skew`, `late-release`, `late-full-release` | 0.20-0.41 | 50% | |
 | `surge/regional-relays`, `private-producers`, `saturated`; `slow/disk`; `traffic/one-gateway`; `capacity/hostile-overload`; `attacks/all-behaviors`, `costly-blocks`, `late-data`, `void-bodies` (biased) | 0.18-0.37 | 50% | |
 | 30 pools behind 60 relays, unseen bodies, 15 tx/s (biased) | 0.65 | 50% | |
-| The scenario of the test `fee_war`: 8 nodes on 2.5 Mb/s, four builds | **0.95-23** | **11.7-49.6%**; 40.6% in the last | 44.6% |
-| The same on real processes, for 110 s, two builds | 1.21, 0.81 | 48.5% (biased), 49.8% | |
-
-**That test's scenario misses the condition in the simulator.** Its bodies are a third larger than the default's, relative to the link, and take 12% of it, so only 20-44 tx/s land instead of 47.
-In the worst run, the stall began as forwarded transactions rose to a third of the mean link. No receiver paces those. The real runs ended before that point of the scenario.
-`capacity/fee-war-2.5x` on 12 nodes did not finish, but after 46 s the gap had landed 17,169 transactions, and plain Praos 49,569.
 
 | Other condition | Result |
 |---|---|
@@ -135,5 +169,4 @@ In the worst run, the stall began as forwarded transactions rose to a third of t
 | A loaded chain of `7a509e5` moves to the gap (`audit/upgrade.py`) | No violation, with 14,526 confirmed payments |
 | 15 tx/s (40 simulated nodes, 200 s) | Bodies carry all of it. p99 3.4 s; confirmed at p99 52 s |
 | Memory without confirmation (3 real processes, full bodies of 500 B payments, heights 511 to 974) | 184 kB per block, so 1.4 GB at 7,855 blocks, extrapolated. EBs add the same per second under both rules |
-| A disputed change of the block rate | Open, and listed among the weak points. Fork choice would have to refuse a deep fork with another timing |
-| Rounds of 2 s | With 1.5 s disks at 30% of stake, nothing was confirmed. Rounds of 5 s with [steps](checkpoint-steps.md) replaced them |
+| A third of 6 nodes at 0.02 cores | They adopt blocks over 2Δ late, which split every round with a new nominee on 3 of 5 seeds. After a failed round, the nominee is now one round older. Doing so after every round without steps delayed confirmation past 30 s on slow disks |

@@ -137,7 +137,7 @@ The p99 of the highest fees, in seconds, on seeds 0 to 3, all of which were used
 | **That share, and no refusal for a lag on a fast link** | 23, 20, 27, 23 |
 
 About twenty other variants were switches in a working tree, and have no commit: steeper gains, a lower floor for the host's gain, a limit on weights or on one EB, and no forwarding in an overload. None was clearly better.
-A wider urgent class was much worse, probably because urgent copies skip the wait for claims. With the minimum gap, this scenario still lands only 24-46 of the required 47 tx/s.
+A wider urgent class was much worse, probably because urgent copies skip the wait for claims. [They now wait](minimum-gap.md#the-fee-war).
 
 ## An outage that looked like a CPU shortage
 

@@ -6,7 +6,8 @@ import subprocess
 
 import pytest
 
-MAX_BLOCK_RATE_TIMES_DELTA = 0.25
+MIN_STAKE_BOUND = 0.469
+MAX_DELTA_S = 0.75
 SCENARIO = """
 drain_timeout_s = 1
 
@@ -37,6 +38,7 @@ def test_blocks_spread_within_the_budget_on_an_eighth_of_a_core(tmp_path):
     # Nodes that answer so late can make a check inconclusive, which has exit status 1.
     assert subprocess.run(command, check=False).returncode in (0, 1)
     report = json.loads((tmp_path / "report.json").read_bytes())
-    if (value := report["block_rate_times_delta"]) is None or value > MAX_BLOCK_RATE_TIMES_DELTA:
+    bound, delta_s = report["stake_bound"], report["delta_s"]["p95"]
+    if bound is None or delta_s is None or bound < MIN_STAKE_BOUND or delta_s > MAX_DELTA_S:
         assert report["blocks"], "no block was forged"
-        raise DeltaBudgetError(f"block_rate_times_delta is {value}")
+        raise DeltaBudgetError(f"stake_bound is {bound}, and delta_s is {delta_s}")

@@ -105,7 +105,7 @@ pub struct Genesis {
 impl Genesis {
     /// Creates a genesis with the defaults of `chain_rule`.
     pub fn new(chain_rule: ChainRule, start_time_s: u64, ledger: LedgerGenesis) -> Self {
-        Self {
+        let mut genesis = Self {
             version: GENESIS_VERSION,
             start_time_s,
             chain_rule,
@@ -113,6 +113,16 @@ impl Genesis {
             lane: LaneTiming::new(chain_rule),
             parameters: Parameters::new(chain_rule),
             ledger,
+        };
+        genesis.set_default_gap();
+        genesis
+    }
+
+    fn set_default_gap(&mut self) {
+        /// One second. `journal/minimum-gap.md` has the measurements on which it rests.
+        const DEFAULT_GAP_SLOTS: u64 = 8;
+        if self.chain_rule == ChainRule::Pipelined && self.parameters.rules().has_endorsed_timing {
+            self.set_min_gap(DEFAULT_GAP_SLOTS);
         }
     }
 
@@ -123,6 +133,7 @@ impl Genesis {
         self.parameters = Parameters::new(self.chain_rule).with_version(version);
         self.parameters.max_body_bytes = get_default_body_bytes(self.chain_rule, version);
         self.parameters.budget_rate_bytes_s = get_default_budget_rate(self.chain_rule, version);
+        self.set_default_gap();
     }
 
     /// Changes `min_gap_slots`, and the defaults that go with it. With a gap, a tenure is so short

@@ -76,7 +76,7 @@ fn is_praos_gap(min_gap_slots: &u64) -> bool {
 }
 
 impl ConsensusParameters {
-    /// Returns the defaults of `chain_rule`.
+    /// Returns the defaults of `chain_rule`, without a gap.
     pub fn new(chain_rule: ChainRule) -> Self {
         Self::for_version(chain_rule, ProtocolVersion::LATEST)
     }
@@ -84,15 +84,14 @@ impl ConsensusParameters {
     /// Changes `min_gap_slots`, and the defaults that go with it. With 8 slots of 125 ms, the
     /// 99th percentile of the wait for a block is 2.9 s instead of 11.4 s.
     ///
-    /// The gap is off by default, because it is weaker than plain Praos if blocks take longer than it.
-    /// Turn it on where Δ is measured to be within three quarters of it: see `journal/minimum-gap.md`.
+    /// A gap is weaker than plain Praos if blocks take longer than it, so Δ must be within three quarters of it.
     pub fn set_min_gap(&mut self, min_gap_slots: u64) {
         const SECURITY_SPAN_MS: u64 = 3 * 3_600_000;
         if mem::replace(&mut self.min_gap_slots, min_gap_slots) == min_gap_slots {
             return;
         }
         if min_gap_slots <= PRAOS_GAP_SLOTS {
-            let praos = Self::create_praos(ChainRule::Pipelined, ProtocolVersion::LATEST);
+            let praos = Self::new(ChainRule::Pipelined);
             self.slots_per_block = praos.slots_per_block;
             self.delta_slots = praos.delta_slots;
             self.confirmation_depth = praos.confirmation_depth;
@@ -108,13 +107,8 @@ impl ConsensusParameters {
             .max(compute_min_depth(min_gap_slots, MIN_SLOTS_PER_ELECTION));
     }
 
-    /// Returns the defaults of a chain that starts at `version`.
+    /// Returns the defaults of a chain that starts at `version`, without a gap.
     pub(crate) fn for_version(chain_rule: ChainRule, version: ProtocolVersion) -> Self {
-        Self::create_praos(chain_rule, version)
-    }
-
-    /// Returns the defaults without a gap.
-    fn create_praos(chain_rule: ChainRule, version: ProtocolVersion) -> Self {
         const KES_PERIOD_MS: u64 = 36 * 3_600_000;
         // Under `pipelined`, `security_parameter` covers three hours. An epoch has 10k/f slots.
         let (slot_length_ms, security_parameter, epoch_length_slots, checkpoint_round_ms) =
@@ -341,7 +335,7 @@ pub(crate) fn get_default_budget_rate(chain_rule: ChainRule, version: ProtocolVe
 }
 
 /// Returns the `max_body_bytes` of a chain that starts at `version`. Under `pipelined`, ranking
-/// blocks carry 36 transactions of 500 B per second.
+/// blocks carry about 70 transactions of 500 B per second, or 39 without a gap.
 pub(crate) fn get_default_body_bytes(chain_rule: ChainRule, version: ProtocolVersion) -> u64 {
     match (chain_rule, version) {
         (ChainRule::Cip164, _) | (_, ProtocolVersion::V1) => 90_112,

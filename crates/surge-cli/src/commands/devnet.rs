@@ -17,14 +17,14 @@ pub struct DevnetCommand {
     /// cip164 or pipelined [default: pipelined].
     #[arg(long, value_name = "RULE")]
     chain_rule: Option<ChainRule>,
-    /// Blocks that must follow a block before it is confirmed [default: 20, or 28 with a gap].
+    /// Blocks that must follow a block before it is confirmed [default: 28, or 20 without a gap].
     #[arg(long, value_name = "K")]
     confirmation_depth: Option<u64>,
-    /// Least slots between two blocks [default: 1]. Above 1, leaders are elected in a quarter of the
-    /// slots, and the other timing gets the defaults of docs/protocol.md for a gap.
+    /// Least slots between two blocks [default: 8, or 1 under cip164]. 1 selects plain Praos,
+    /// with the defaults that docs/protocol.md lists for it.
     #[arg(long, value_name = "N")]
     min_gap_slots: Option<u64>,
-    /// Mean slots between two blocks [default: 20, or the gap plus 3].
+    /// Mean slots between two blocks [default: the gap plus 3, or 20 without a gap].
     #[arg(long, value_name = "N")]
     slots_per_block: Option<u64>,
     /// The bound Δ on a block's delay [default: 5, or three quarters of a shorter gap].
@@ -33,7 +33,7 @@ pub struct DevnetCommand {
     /// Duration of a checkpoint round [default: 5000, or 10000 under cip164].
     #[arg(long, value_name = "MS")]
     checkpoint_round_ms: Option<u64>,
-    /// Time between two announcements of one producer [default: 500].
+    /// Time between two announcements of one producer [default: 250, or 500 without a gap].
     #[arg(long, value_name = "MS")]
     follow_up_interval_ms: Option<u64>,
     /// Slots per epoch [default: 864000, or 432000 under cip164].

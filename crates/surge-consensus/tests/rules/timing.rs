@@ -33,7 +33,7 @@ fn create_gap_network() -> TestNetwork {
 fn change_timing(version: ProtocolVersion) -> (TestNetwork, [Arc<AppliedBlock>; 3]) {
     let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |genesis| {
         genesis.reset_to_version(version);
-        genesis.consensus.set_min_gap(PRAOS_GAP_SLOTS);
+        genesis.set_min_gap(PRAOS_GAP_SLOTS);
         genesis.consensus.epoch_length_slots = EPOCH_SLOTS;
     });
     let changes = create_changes(&GAP_CHANGES);

@@ -146,7 +146,7 @@ fn node_votes_on_a_chain_through_the_third_header_of_an_election() {
 fn two_adopted_blocks_exclude_a_third_while_execution_lags() {
     // Only plain Praos fetches a sibling that would lose the tie.
     let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
-        genesis.consensus.set_min_gap(PRAOS_GAP_SLOTS)
+        genesis.set_min_gap(PRAOS_GAP_SLOTS)
     });
     // The peer does not serve this EB, so no block after its announcement is executed.
     let data = harness.create_endorser_block(10..20);

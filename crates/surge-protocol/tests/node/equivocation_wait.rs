@@ -10,6 +10,13 @@ use surge_protocol::{
 
 use crate::harness::{Harness, get_announcement_id};
 
+/// Only a chain without a gap waits Δ by probes alone.
+fn create_harness_without_echoes() -> Harness {
+    Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.set_min_gap(PRAOS_GAP_SLOTS)
+    })
+}
+
 fn forge_announcement(harness: &mut Harness) -> (ForgedBlock, Timestamp) {
     let data = harness.diffuse_endorser_block(0..20);
     let block = harness.forge_announcement(&data, None);
@@ -71,6 +78,9 @@ fn valid_eb_earns_one_vote_after_the_equivocation_wait() {
     ] {
         let mut harness = Harness::with_genesis(chain_rule, |genesis| {
             genesis.reset_to_version(version);
+            if chain_rule == ChainRule::Pipelined {
+                genesis.set_min_gap(PRAOS_GAP_SLOTS);
+            }
             genesis.consensus.slot_length_ms = slot_length_ms;
         });
         let (block, slot_start) = forge_announcement(&mut harness);
@@ -108,7 +118,7 @@ fn stalled_node_processes_a_queued_second_header_before_it_votes() {
 
 #[test]
 fn delayed_uplink_postpones_the_vote_until_delta_after_the_relay() {
-    let mut harness = Harness::new(ChainRule::Pipelined);
+    let mut harness = create_harness_without_echoes();
     harness.answers_probes = false;
     let (block, _) = forge_announcement(&mut harness);
     harness.send_block(&block);
@@ -130,7 +140,7 @@ fn delayed_uplink_postpones_the_vote_until_delta_after_the_relay() {
 
 #[test]
 fn wait_for_an_early_follow_up_begins_at_its_slot() {
-    let mut harness = Harness::new(ChainRule::Pipelined);
+    let mut harness = create_harness_without_echoes();
     let (id, slot_start) = send_early_follow_up(&mut harness, 1_000);
     harness.run_for_ms(5_000);
     assert_eq!(

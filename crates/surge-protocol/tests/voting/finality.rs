@@ -15,6 +15,8 @@ const ROUND: Duration = Duration::from_secs(10);
 /// Creates four equal pools with 60 s epochs, and runs them to the middle of round 0.
 fn create_network() -> Network {
     let fixture = TestNetwork::with_genesis(ChainRule::Pipelined, &[1_000; 4], |genesis| {
+        // Under a gap, steps would finalize a later block within each round.
+        genesis.set_min_gap(surge_consensus::PRAOS_GAP_SLOTS);
         genesis.consensus.slot_length_ms = 250;
         genesis.consensus.checkpoint_round_ms = ROUND.as_millis() as u64;
         genesis.consensus.epoch_length_slots = 240;

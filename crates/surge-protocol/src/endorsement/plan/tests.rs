@@ -164,7 +164,7 @@ fn block_waits_for_a_new_eb_until_the_timeout_and_only_while_the_lane_certifies(
 
 #[test]
 fn block_waits_for_an_eb_whose_validation_is_running() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::without_gap();
     let id = fixture.announce_eb(None);
     let delay = Duration::from_millis(500);
     assert_eq!(fixture.plan_eb_tip(delay), None);
@@ -181,6 +181,18 @@ fn block_waits_for_an_eb_whose_validation_is_running() {
         fixture.plan_eb_tip(fixture.endorsement.limits.validation_timeout),
         None
     );
+}
+
+#[test]
+fn block_under_a_gap_waits_for_a_first_eb_and_longer_behind_its_downloads() {
+    let mut fixture = Fixture::new();
+    let id = fixture.announce_eb(None);
+    let timeout = fixture.endorsement.limits.validation_timeout;
+    assert_eq!(fixture.plan_eb_tip(timeout / 8), Some(id));
+    assert_eq!(fixture.plan_eb_tip(timeout), None);
+    fixture.endorsement.download_wait = 10 * timeout;
+    assert_eq!(fixture.plan_eb_tip(timeout), Some(id));
+    assert_eq!(fixture.plan_eb_tip(2 * timeout), None);
 }
 
 #[test]
