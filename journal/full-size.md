@@ -215,3 +215,24 @@ Without faults, the median node sent 873 kB/s of bundles, 33 of their inventorie
 
 **The question.** Does an outage still cause refusals once reports of a slow quorum need evidence, and returning voters have little to download? And what do the changes since `8f63afb9` give without faults and under a Byzantine fifth?
 The scenario has 95 s without faults, the attack for 90 s, 50 s for its aftermath, and the outage with 130 s for its own. We start spare machines and use the 100 from which other tenants take least, because that share persists and a pool is meant to have 4 cores.
+
+**The run** took 184 core-hours, with the echoes, the codec and the paused pushes. Other tenants took 3% of the median machine, but over 45% of two. **Promise 4 broke at nodes of one of those, and two restarted nodes on the other never caught up**, so they answered no final status query.
+Those machines gave each node about 0.6 cores, and a node needed 0.7-0.8 while a backlog drained.
+
+| Period | p50 | p99 | Missed | Price to liquidation, p99 | Δ | Stake bound |
+|---|---:|---:|---:|---:|---:|---:|
+| 95 s without faults | **2.67 s** | **4.73 s** | 0 of 183,878 | 3.1 s | 0.36 s | 50.0% |
+| A fifth Byzantine, at honest nodes | 7.0 s | 16.9 s | 346 of 144,325 | 12.3 s | 0.54 s | 50.0% |
+| 20 to 42 s after the attack | 3.2 s | 14.5 s | 42 of 42,341 | 26.7 s | 0.37 s | 50.0% |
+| A third of the stake down for 60 s | 91 s | 178 s | 0.6% | 2.2% missed | 0.43 s | 50.0% |
+| The first 30 s after its return | 18.8 s | 137 s | 0.5% | 1.1% missed | **1.28 s** | 49.2% |
+| The next 80 s | 9.4 s | Miss; p95 66 s | 1.1% | 3.9% missed | 0.56 s | 50.0% |
+
+The outage and its aftermath refused about 950 rows instead of 121,000, nearly all at five nodes, and the best minute landed 2,976 tx/s. Most other misses were still pending when the run ended.
+The refusals under attack came from [a momentary slowdown](recovery-and-price.md#an-outage-that-looked-like-a-cpu-shortage) that nodes took for a shortage. The attack's tail came from two runs of equivocating leaders, in which almost nothing was certified for 12 s; the links were no longer full.
+The Δ of 1.28 s exceeds its budget of 0.75 s. It was measured while 208 nodes restarted on the machines of the others.
+
+## The default at full size
+
+**The question.** With five nodes per machine, does the final code keep these figures? Do the gap's two remaining attacks refuse nothing at 24%, and does a region that was cut off for 120 s converge within 45 s?
+Beside it, 30 machines simulate every scenario file under both rules, because one machine cannot do that in an hour: is the gap's stake bound ever the lower one?
