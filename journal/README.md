@@ -71,6 +71,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [block-relay](block-relay.md) | A body travels as chunks with parity, which two subscribed parents push for each stripe. | Current |
 | [catch-up](catch-up.md) | A returning node downloads the write set of each EB instead of its bundles. | Current |
 | [checkpoint-start](checkpoint-start.md) | A node follows certificates from committee to committee, and downloads a state that has each output's position. | Current |
+| [codec](codec.md) | Peers exchange 4-byte references for the strings of recent blocks, and repair each one that they lack. | Current |
 | [diffusion](diffusion.md) | Bundles are offered and requested by priority, so that each crosses a link once. | Current |
 | [faulty-fifth](faulty-fifth.md) | Credit buys little rank and little waste, old spam stops circulating, and a paced pool forwards. | Current |
 | [push-trees](push-trees.md) | A bundle is pushed along a tree per origin, which offers repair. | Current |

@@ -1,6 +1,6 @@
 //! Measures the size and the time of bundles on a corpus of transactions.
 //!
-//! Usage: `bundle_sizes CORPUS [TRANSACTIONS_PER_BUNDLE]`. `docs/codec.md` describes the file and the method.
+//! Usage: `bundle_sizes CORPUS [TRANSACTIONS_PER_BUNDLE]`. `docs/benchmarks.md` describes the file.
 
 use std::time::{Duration, Instant};
 use std::{env, error::Error, fs};
