@@ -128,6 +128,11 @@ On 250 nodes without faults, p50 stayed at 2.7 s, and late pushes fell from 7 to
 | That, with pauses of 1.2 s and a push timeout of 0.6 s | Half the duplicates, and 5.9 s. Not kept: each withheld push would cost 0.2 s more, and the real links were no longer full |
 | Replace a paced pool after an eighth of the unusable data | Its pushes fell from 31 to 26 kB/s, for three times the replacements. 6.3 s instead of 7.2 s, but 7.3 s with longer refusals too |
 
+### A seed that was not tuned on
+
+200 nodes with the exchange's load and 40 s of attack, seed 58231, with the build of the next section: nothing was refused. p99 was 4.0 s before the attack and 5.0 s from 20 s after it.
+In the attack, honest nodes had a p50 of 5.6 s and a p99 of **16.2 s, which misses the target of 15 s**. We did not find the cause.
+
 ### On 600 processes
 
 One run, which also has the packed bundles' new encoding and echo certificates, so the gain is not that of these changes alone.
