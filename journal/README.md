@@ -28,6 +28,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [announcement-and-budget](announcement-and-budget.md) | A block may name an EB that its producer has not validated, and follow-ups continue that branch under a byte budget. | Current |
 | [chain-and-lane](chain-and-lane.md) | Follow-ups may skip an index, and a producer drafts ahead of its slot. | Current; its sync status is superseded by [readiness](readiness.md) |
 | [equivocation-wait](equivocation-wait.md) | A pool votes 2Δ after it received an announcement, once two probes are answered. | Version 5 waits Δ: [lane-pipeline](lane-pipeline.md). Under a gap: [echoes](echoes.md) |
+| [lane-tail](lane-tail.md) | Bodies avoid the predecessor's EBs, contests follow the diffusion time, and a batcher's node bundles the orders that producers skip. | Current |
 | [echoes](echoes.md) | Under a gap, a quorum's echo of an announcement ends the equivocation wait, while its EB is still being validated. | Current |
 | [vote-diffusion](vote-diffusion.md) | A pool pushes its own vote, and a node pulls the missing ones from one peer at a time. | Now the last resort |
 | [vote-trees](vote-trees.md) | Votes climb three trees, and a pool spreads its vote to more peers after a timeout. | Current |

@@ -24,3 +24,15 @@ An echo needs no data, so its round overlaps the validation. The wait had also h
 |---|---:|---:|---:|---:|---:|---:|---:|
 | The wait of Δ | 0.84 | 1.11 | 2.76 | 4.67 | 5.08 | 5.4 | 0.41 |
 | Echoes | 0.24 | 0.52 | 2.19 | 4.20 | 4.58 | 9.5 | 0.43 |
+
+With every behaviour of a Byzantine fifth (20 nodes, seeds 7 and 8, at honest nodes), the p50 went from 3.38 to 3.26 and from 3.01 to 2.71, and the p99 from 10.7 to 10.9 and from 5.66 to 5.51.
+Validation then ends later than either wait.
+
+On 600 **real** processes, one run each with other leaders, and with the other changes of [lane-tail](lane-tail.md) and a new codec:
+
+| | Median vote | Certificate | p50 | p99 | Votes, kB/s |
+|---|---:|---:|---:|---:|---:|
+| The wait of Δ | 0.83 | 1.21 | 3.03 | 5.04 | 12.6 |
+| Echoes | 0.43 | 0.85 | 2.67 | 4.73 | 24.1 |
+
+**Cost.** Echoes double the bytes and the verification of votes. If stake withholds them, a vote is Δ later than before.
