@@ -317,6 +317,62 @@ broke a check. These two were not repeated on 6df9cfc:
 The check of the signature log is weak. A node signs nothing for a slot before its start, so only a clock that
 also steps back would expose a lost entry, and no phase does that. No power loss hit a network that spans machines.
 
+## Seventh pass: protocol version 5, with the minimum gap
+
+A model that wrote none of the node added `observers.py`, `wallet_record.py`, `proofs.py`, `gateway_pool.py`, `twins.py` and overlapping random faults. Ogmios followers supply the blocks of
+every fork, from which a model ledger gives the expected answer of each other interface. Fifteen mutations of a record were each detected. All runs had a gap of 8 slots, k of 2 to 6, and 3 to 13 processes
+on four cores of a host with a load average of 50 to 120. The load was 50 to 150 tx/s, so no figure here is a benchmark.
+
+### Promises and verdicts
+
+| Promise | Check | Verdict |
+|---|---|---|
+| 1, 3: a confirmed transaction keeps its position; one order and one state hash | The mixed load's record, under crash loops, pauses, partitions, and empty, old, corrupt and failing disks | Held |
+| 1: under 50% of stake cannot undo a confirmed block | Twins with 44% of stake, in three runs of 5 to 7 minutes: before checkpoint steps, with them, and with the cool-down's exemption | Held at 728 heights. The control with 50% confirmed two chains within 100 s |
+| 2: 75% of stake per EB, and one body per announcement | The listed signers of each committed EB; two equivocating pools, with echoes | Held |
+| 4: convergence within 60 s | After every phase | **Broken: findings 29 and 30.** Otherwise at most 55 s on 2 Mb/s links, and 27 s on 10 Mb/s |
+| 5: refused or pending, with a status | The record, and resubmissions through Ogmios and `/api/submit/tx` | Held |
+| Ogmios gives one chain, resumes on any node, and rolls back no confirmed block | One follower per node, and one that moves | Held |
+| Ogmios's state and mempool, Kupo's matches and spenders, Blockfrost's balances and histories, and pinned pages from several nodes are those of one current block | The model ledger | Held |
+| Both feeds and subscriptions give each transaction once, in order, across nodes, rollbacks and changes of the addresses | The model ledger | Held |
+| A confirmed transaction has a proof of its final block and outcome. No altered proof passes | `surge verify` from the genesis, across ten epochs and after snapshots; one altered copy of each proof | Held for over 650 proofs |
+| A gateway pool acts as one node: it reads its writes, admits one of two rivals, keeps each 200, and never lands a refusal | Each request to a random one of 3 or 5 members, under kills, pauses, cut links, and empty and old disks | Held in three runs, with 57,600 admissions |
+| Under 75% of stake cannot restart the chain | `restart combine` with half of the stake and with a repeated signature; `restart install` with 14 forged files, one of them also on an empty disk | All refused, and no store was discarded |
+| A restart by 75% works as documented, also after a reset under the previous release | `audit/restart.py` | Held |
+| Coded bundles give the exact bytes after restarts, forks and catch-up | The same records, on builds with the codec | Held |
+| Snapshots, write sets, stored effects and replacements survive `kill -9` | Their four phases, on 8f63afb9 | Held; 47,868 confirmed payments |
+| A chain survives a loaded rolling upgrade from 7a509e5, version 5 and a gap | `audit/upgrade.py` | Held, to 64ab63cc and to f4b7df10; slowest convergence 29 s |
+
+### Findings
+
+| # | Finding | Outcome |
+|---|---|---|
+| 29 | A node that had missed many full ranking blocks [replayed them](bugs/replay-estimate-omits-bodies.md) instead of taking a snapshot | Fixed |
+| 30 | With a gap on 2 Mb/s links, a fee war started a fork storm that outlasted it: 300 blocks for 120 heights, and a minute without confirmation. The simulator reproduces it, so the host is not the cause: 68% orphans, no certificate and a stake bound of 13.5%, against 10% orphans without a gap. Links of 4 Mb/s held | Fixed in 834d7235. On f4b7df10 the simulation has 30% orphans and a bound of 47.9%, and the phase converges in 4 s |
+| 31 | Seed 1399 [banned a faulty pool rightly](randomized-seeds.md#a-ban-at-a-change-of-timing) | The testbed is fixed |
+| 32 | Seed 20896 breaks `deep_blocks_confirm` on 8f63afb9, with protocol version 4, k = 1 and overloaded links of 3 Mb/s. From an epoch boundary on, a pool that the quorum needs gets certificates 5 to 11 s late | Not traced. The seed passes on later code, which need not mean that it is fixed |
+
+One of the 1,200 seeds from 20,000 on failed on 8f63afb9, and none of the 400 from 30,000 on with the codec. The host had no time for more.
+
+Of the 98 scripts that reproduce earlier bugs on real processes, 83 pass on 8f63afb9, two of them in a second run: one had too few ports, and in the other a node took over 30 s to exit on SIGTERM while over 30 nodes shared
+the four cores. Two fail as on 7a509e5: the cool-down under plain Praos, and convergence with inline datums. Thirteen end in their set-up. Four of those call the removed reset, two need older releases,
+one starts a chain without a signing record, and one never reached its timing. In three, the node now refuses the transaction or the genesis that they need, or its nodes exit at the start. Two did not get their load
+admitted in time, which was not separated from the host's load.
+
+### False alarms
+
+| Alarm | Cause |
+|---|---|
+| Nodes computed another state hash after a restart | The executable had been replaced by another unreleased build during the run. The same phases held on one build |
+| A proof did not lead to the genesis | The request named no anchor, so a node that had started from a checkpoint sent the committees that it had, as documented |
+| A member of a gateway pool reported a balance of no known block | It was cut off from its peers, and answered from its own block, which no follower had seen. That block had the height that the pool guarantees. Each member now has a follower |
+
+### Not checked
+
+Latency, throughput and the 2 s of a pool's failover; prices and fee order; readiness for wallets, proxies, tokens and rate limits; the SDKs; Plutus V1; pruning with the new interfaces; power loss; relays and gateways
+without stake; clock faults; a trusted checkpoint; and proofs after a restart of the chain. The twins run honest code, so they withhold no certificate on purpose. They started cool-downs, but never reached the exemption, which only
+its model check and node tests cover. Nobody forged a proof with stolen keys, and the verifier was only read.
+
 ## Decisions in the checker
 
 **Objects, not a list of transactions.** `/v1/blocks/{height}/raw` lists transactions without
