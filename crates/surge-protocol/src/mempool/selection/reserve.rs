@@ -38,8 +38,11 @@ impl MempoolSnapshot {
                 let min_age =
                     Duration::from_millis(config.get_delta_ms(&context.parameters) * 3 / 5);
                 let max_time = config.get_slot_start(slot) - min_age;
+                let min_ttl = config.get_min_eb_ttl(&context.parameters, slot);
                 candidates.retain(|candidate| {
-                    candidate.summary.has_urgent || candidate.arrival_time <= max_time
+                    let needs_body =
+                        candidate.ranking_only != 0 || candidate.summary.min_ttl < min_ttl;
+                    candidate.summary.has_urgent || needs_body || candidate.arrival_time <= max_time
                 });
             }
             for (position, level) in
