@@ -44,3 +44,17 @@ its test showed that the child's own bytes were missing. We also estimated the c
   The previous producer could resume while the tip's has equivocated or is silent. That needs a longer life for its follow-ups, and a bound on how long it can hold up an honest successor. A leader that announces withheld data would defeat it. Not built.
 - **Starved machines own the real tail.** In a run in which other tenants took up to 59% of a machine, the p99 was 9.4 s, and 6.2 s for payments at the 570 fastest nodes.
 - **After an outage of 45 s**, 2 of 6,946 admitted orders were neither settled nor cancelled. Two cancellations ended with the answer 400, which the testbed's trader retries for only 5 s. We did not confirm that these were the same orders.
+
+## EBs on slow links
+
+Each EB costs every link about 17 kB of announcements, echoes and votes, whatever its size. On 2 Mb/s that was a fifth of the link, and two simulations began to fail once echoes existed.
+A producer now leaves the time for 250 kB of its link between two EBs that are not full, which changes nothing from 10 Mb/s. Simulated, alone, on the scenarios of those tests, which were also used to choose the value:
+
+| Spacing | A Byzantine fifth, p99 on seeds 0-5 | Stake bound with full bodies, seeds 0-2 |
+|---|---|---|
+| None | 14.0-22.5 s | 45.0-46.2% |
+| 150 kB | 6.5-16.4 s | 46.0-49.3% |
+| **250 kB** | 6.2-11.3 s | 49.7-49.9% |
+| 375 kB | 7.0-13.8 s | 46.3-48.0% |
+
+The bound is not monotonic in the spacing, so that scenario's margin may be partly chance. Untried: a longer spacing while links of 10 Mb/s are full.

@@ -9,6 +9,10 @@ use super::BaseQuantities;
 /// Least difference between the indexes of two follow-ups of one anchor that abandon the live branch.
 const MIN_CUT_DISTANCE: u64 = 4;
 
+/// Under a gap, a link carries this much between two EBs that are not full. The announcement, echoes and
+/// votes of each take about 17 kB of every link, which would be a fifth of a slow one.
+const LINK_BYTES_PER_EB: u64 = 250_000;
+
 #[derive(Clone, Copy, Debug)]
 pub struct EndorsementLimits {
     /// An EB with this many transactions has left a backlog.
@@ -67,6 +71,10 @@ impl EndorsementLimits {
         // Each EB costs one vote of every pool, which is wasted if it barely shortens the wait.
         let announcement_spacing =
             Duration::from_millis(config.get_min_commit_age_ms(parameters) / 8);
+        let link_spacing = Duration::from_millis(
+            LINK_BYTES_PER_EB * 1_000 / base.link_bytes_per_s * u64::from(base.timing.has_gap()),
+        );
+        let announcement_spacing = announcement_spacing.max(link_spacing.min(vote_deadline / 5));
         Self {
             max_eb_transactions: super::MempoolLimits::new(base, config, parameters)
                 .large_eb_transactions,
