@@ -175,7 +175,8 @@ class Record:
                         is_lost_expiry = earlier[0] == "expired" and not self.has_kept_disk(
                             index, earlier[1], received_s
                         )
-                        is_skew = sent_s - earlier[2] < self.max_finality_skew_s
+                        is_recent = sent_s - earlier[2] < self.max_finality_skew_s
+                        is_skew = earlier[0] == "expired" and is_recent
                         holds = holds or is_lost_expiry or (is_skew and not is_final(report))
                         self.check_claim(holds, "a final status stays", (evidence, earlier))
                     if is_final(report):

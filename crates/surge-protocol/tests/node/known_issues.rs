@@ -61,3 +61,15 @@ fn pool_without_a_record_and_with_a_clock_just_before_the_genesis_casts_no_surro
         "the pool voted from an older source"
     );
 }
+
+#[test]
+#[should_panic(expected = "the pool nominates no block")]
+fn pool_without_a_gap_nominates_again_after_a_partition() {
+    crate::reversals::assert_nomination_after_partition(surge_consensus::PRAOS_GAP_SLOTS);
+}
+
+#[test]
+#[should_panic(expected = "the pool nominates no block")]
+fn pool_without_a_gap_nominates_again_after_a_crash_in_a_partition() {
+    crate::reversals::assert_nomination_after_crash(surge_consensus::PRAOS_GAP_SLOTS);
+}

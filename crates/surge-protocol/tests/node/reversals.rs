@@ -15,7 +15,11 @@ const GAP_SLOTS: u64 = 8;
 
 #[test]
 fn pool_that_a_partition_cut_off_from_a_certificate_nominates_again() {
-    let (mut harness, _, link) = vote_for_first_nominee_with_gap(GAP_SLOTS);
+    assert_nomination_after_partition(GAP_SLOTS);
+}
+
+pub fn assert_nomination_after_partition(min_gap_slots: u64) {
+    let (mut harness, _, link) = vote_for_first_nominee_with_gap(min_gap_slots);
     let fork = harness.create_fork(&harness.network.genesis_block.clone(), 23);
     harness.announce_tip(&fork[22]);
     let certificate = certify_link(&harness.network, link, 0..4);
@@ -28,7 +32,11 @@ fn pool_that_a_partition_cut_off_from_a_certificate_nominates_again() {
 
 #[test]
 fn pool_that_missed_a_certificate_in_a_crash_nominates_again_after_a_partition() {
-    let (mut harness, blocks, link) = vote_for_first_nominee_with_gap(GAP_SLOTS);
+    assert_nomination_after_crash(GAP_SLOTS);
+}
+
+pub fn assert_nomination_after_crash(min_gap_slots: u64) {
+    let (mut harness, blocks, link) = vote_for_first_nominee_with_gap(min_gap_slots);
     // It crashes before the certificate arrives, and restarts on the other side of the partition.
     let genesis = harness.network.genesis_block.clone();
     harness.restart_node(true, ChainPoint::from(&*genesis));

@@ -122,7 +122,7 @@ fn costly_transactions_and_blocks_cost_no_leader_slot() {
 }
 
 /// Lets two of ten pools spam and send late data, and asserts that honest clients keep their latency.
-fn run_link_attack(network: &str, duration_s: u32) -> Run {
+fn run_link_attack(network: &str, duration_s: u32, check_run: impl Fn(&Run)) {
     let faults = describe_fault("late_data", 8..10, 0..duration_s)
         + &describe_fault("spam", 8..10, 0..duration_s);
     // An attacker that lags in all its slots announces no EB, so each seed is checked until one has.
@@ -132,9 +132,10 @@ fn run_link_attack(network: &str, duration_s: u32) -> Run {
         assert_eq!(run.report.load.refused_count, 0);
         let p99_s = run.report.load.latency_s.p99.unwrap();
         assert!(p99_s <= 40.0, "{p99_s}");
+        check_run(run);
         (run.simulation.metrics).get_labeled_sum("faulty_actions_total", "unseen_eb") > 0
     });
-    run.expect("no attacker has announced unseen data")
+    assert!(run.is_some(), "no attacker has announced unseen data");
 }
 
 /// A tenth of the full scale: honest traffic takes two thirds of 1 Mb/s links, and spam offers more than all.
@@ -149,7 +150,7 @@ fn honest_clients_keep_their_latency_while_slow_links_are_attacked() {
         trader_count = 100
         phases = [{ duration_s = 150, tx_per_s = 9, size_bytes = 6000, entry_nodes = [0, 1, 2, 3, 4, 5, 6, 7] }]
     ";
-    run_link_attack(network, 150);
+    run_link_attack(network, 150, |_| {});
 }
 
 /// A fifth of the full scale. The spam alone would fill the links.
@@ -165,7 +166,10 @@ fn honest_clients_keep_their_latency_while_a_fifth_of_the_stake_spams_and_sends_
         trader_count = 100
         phases = [{ duration_s = 120, tx_per_s = 22, size_bytes = 6000, entry_nodes = [0, 1, 2, 3, 4, 5, 6, 7] }]
     ";
-    let run = run_link_attack(network, 120);
+    run_link_attack(network, 120, assert_spam_is_limited);
+}
+
+fn assert_spam_is_limited(run: &Run) {
     // Links that spam keeps full carry about two bytes per byte of this load.
     let wire_ratio = run.report.resources.wire_bytes_per_payload_byte.unwrap();
     assert!(wire_ratio <= 1.9, "{wire_ratio}");
