@@ -14,7 +14,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [endorsed-timing](endorsed-timing.md) | Pools endorse the timing, and a round's number states its own start time. | Current |
 | [ledger](ledger.md) | Each layer of the ledger state has a Bloom filter, which halves the cost of applying a transaction. | Current |
 | [ledger-limits](ledger-limits.md) | Each limit of the ledger is classified as a bug or as part of the design. | Current |
-| [minimum-gap](minimum-gap.md) | A header may need a gap of 1 s after its parent, which halves the simulated p99. | Current; off by default |
+| [minimum-gap](minimum-gap.md) | A header needs a gap of 1 s after its parent, which halves the simulated p99. | Current; the default of a new chain |
 | [plutus](plutus.md) | The Plutus evaluator is our own, because scripts can make the fastest existing one panic. | Current |
 | [protocol-versions](protocol-versions.md) | Pools endorse a protocol version, one table holds its rules, and peers negotiate the wire version separately. | Current |
 | [stake](stake.md) | Rewards accrue through one index per pool, so an epoch boundary does not depend on the number of delegators. | Current |

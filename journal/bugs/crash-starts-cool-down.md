@@ -7,7 +7,7 @@ With all stake connected again, every node reported `cool_down`.
 
 **Cause.** The pool saw what a withholding attack shows: a late nomination that it had signed, whose nominee its chain omitted.
 
-**Fixed only under a minimum gap**, by [a different exemption](../cool-down-exemption.md). Under plain Praos, an exemption was built, passed the tester's script, and was removed, because it weakens settlement by depth. It is at 86ee87e.
+**Fixed only under a minimum gap**, by [a different exemption](../cool-down-exemption.md). Under plain Praos, an exemption was built, passed the script that reproduces the fault, and was removed, because it weakens settlement by depth. It is at 86ee87e.
 
 A pool knows one thing that an attack does not cause: its last signature before the start was in that round. But a withholder can wait for such a crash, or cause it. Every reversal that starts no cool-down
 adds the blocks that it discards to the adversary's free lead of 128.

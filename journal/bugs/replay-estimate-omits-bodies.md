@@ -1,6 +1,6 @@
 # A node replayed many full ranking blocks instead of taking a snapshot
 
-**Found by** the auditor, a model, on eight node processes with a minimum gap and 2 Mb/s links.
+**Found by** a model's audit, on eight node processes with a minimum gap and 2 Mb/s links.
 
 **Symptom.** Two nodes with empty disks were 216 blocks behind. They executed nothing for 45 and 52 s, and converged after more than 70 s. In a simulation, a killed pool with its disk had 66 of 226 blocks after 60 s.
 
