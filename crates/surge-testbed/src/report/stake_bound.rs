@@ -72,6 +72,11 @@ pub(super) fn list_forging_delays_ms(analysis: &Analysis) -> Vec<Option<RunTime>
         let get_time_ms = |node: usize| Some(ready_times_ms[node][index]);
         let mut times = analysis
             .iter_online_times(forged_ms, get_time_ms)
+            // A node that is cut off reaches this height on its own fork, before its outage ends.
+            .filter(|&(_, node)| {
+                let adopted_ms = analysis.timeline.get_adoption_time(node, point.height);
+                !analysis.was_offline(node, forged_ms, adopted_ms.unwrap_or(RunTime::MAX))
+            })
             .peekable();
         times.peek()?;
         let end_ms = analysis.find_adoption_time(times).unwrap_or(record.end_ms);

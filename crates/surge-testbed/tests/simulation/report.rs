@@ -141,3 +141,12 @@ fn stake_bound_falls_in_the_period_with_late_blocks() {
     assert!(fast_run.report.chain.stake_bound > Some(0.485));
     assert!(report.missed_expectations[0].contains("min_stake_bound"));
 }
+
+#[test]
+fn stake_bound_omits_nodes_that_grow_their_own_fork_in_a_partition() {
+    let chain = "slot_length_ms = 125\nslots_per_block = 11\ndelta_slots = 5\nmin_gap_slots = 8\n";
+    let partition = describe_fault("partition", 8..10, 5..45);
+    let run = Run::new(&format!("{chain}{}{partition}", describe_surge(10, 50)));
+    let bound = run.report.chain.stake_bound.unwrap();
+    assert!(bound > 0.49, "{bound}");
+}
