@@ -125,12 +125,12 @@ The last two rows also limited the weight to 1 on a congested host. That limit, 
 A claim wait of one round trip instead of two removed almost no copy. The first measurement of the queue counted inbound peers, so a few small pools could have stopped a node's downloads.
 Credit from the receiver was not built: it needs the link's true rate, and no credit stops a faulty peer's packets. The simulator's link model is unchanged.
 
-**Still open:** on about a third of the seeds, the p99 of the highest fees is 29-39 s instead of 13-17 s. Those rows are sent in the first 40 s, and wait in the entry node's queue.
+**Still open:** on 2 of 10 seeds at `721872d7`, the p99 of the highest fees is 26-31 s instead of 14-18 s. Those rows are sent in the first 40 s, and probably wait behind cheaper parents in the entry node's queue.
 
 ## A storm of siblings
 
 With the default body on 2 Mb/s links, blocks took longer than the gap, so every leader forged a full sibling, which kept the links full. 68% of the blocks were orphaned, and the bound was 13.5%.
-A producer now fits its body to its link, and shrinks it while most blocks are late. With that and the changes above, 17% are orphaned, and the bound is 49.8%.
+A producer now fits its body to its link, and shrinks it while most blocks are late. With that and the changes above, 17% are orphaned, and the bound is 49.8%. On ten seeds of the 40 s form, at `721872d7`, it was 42.4-50%, twice below 46.9%, and on each seed above the 33.5-43.7% of plain Praos.
 Shrinking in proportion to each late block was rejected: a quarter of the stake can release enough blocks late to hold it down.
 
 ## Proposals
@@ -144,12 +144,14 @@ A proposal can no longer lower Δ below 625 ms, or keep a depth of 20 under a ga
 
 ## Conditions for the default
 
-In every scenario with a quarter of a core, the gap's bound must be at least the lottery's. **That is sampled, not run for every scenario file.**
+In every scenario with a quarter of a core, the gap's bound must be at least the lottery's. Of the 117 scenario files, 109 were simulated with the default, once each, on at most 10 nodes (more behind relays) and compressed to 40 s of load.
+That understates Δ, which was at most 0.53 s. 106 had a bound of 50%, and two had 49.7% and 49.9%. `audit/region-partition` had 20.5%, against 48.3% under plain Praos, and at its full length 14.1% against 6.0%:
+the figure includes winning blocks that waited for the partition's end, under either rule. `capacity/fee-war-5x` timed out, three files need real processes, and four compare other rules or versions.
 On 600 processes, with 24% of stake, `sibling_blocks` had a Δ of 0.52 s and `late_release` one of 0.63 s, both with a bound of 50%. Of 83,000 rows each, they missed 7 and 2, and the period without faults missed 18 of 184,000.
 Two submissions were refused under the first attack, none under the second, and 20 without faults.
 
-Simulated, one run each, seed 1, shortened to 70-120 s on 10-24 nodes, at commits between `4f984714` and `7bb730df`. Plain Praos is always below 50%, so it ran only where that matters.
-Small meshes understate Δ. The other scenarios were not run: most have the same traffic, with outages that the bound excludes.
+The earlier sample was simulated, one run each, seed 1, shortened to 70-120 s on 10-24 nodes, at commits between `4f984714` and `7bb730df`. Plain Praos is always below 50%, so it ran only where that matters.
+Small meshes understate Δ.
 
 | Scenario | Δ, s | Bound | Plain Praos |
 |---|---:|---:|---:|
@@ -169,4 +171,4 @@ Small meshes understate Δ. The other scenarios were not run: most have the same
 | A loaded chain of `7a509e5` moves to the gap (`audit/upgrade.py`) | No violation, with 14,526 confirmed payments |
 | 15 tx/s (40 simulated nodes, 200 s) | Bodies carry all of it. p99 3.4 s; confirmed at p99 52 s |
 | Memory without confirmation (3 real processes, full bodies of 500 B payments, heights 511 to 974) | 184 kB per block, so 1.4 GB at 7,855 blocks, extrapolated. EBs add the same per second under both rules |
-| A third of 6 nodes at 0.02 cores | They adopt blocks over 2Δ late, which split every round with a new nominee on 3 of 5 seeds. After a failed round, the nominee is now one round older. Doing so after every round without steps delayed confirmation past 30 s on slow disks |
+| A third of 6 nodes at 0.02 cores | They adopt blocks over 2Δ late, which split every round with a new nominee on 3 of 5 seeds. After a failed round, the nominee is now one round older. **4 of 12 seeds still fail.** None did with half a round more after the first missed step, which has no commit. With 1.5 s disks at 30% of stake, a vote takes 3-6 s, so some rounds fail, and about half of the seeds break the 30 s with or without either rule |
