@@ -236,3 +236,42 @@ The Δ of 1.28 s exceeds its budget of 0.75 s. It was measured while 208 nodes r
 
 **The question.** With five nodes per machine, does the final code keep these figures? Do the gap's two remaining attacks refuse nothing at 24%, and does a region that was cut off for 120 s converge within 45 s?
 Beside it, 30 machines simulate every scenario file under both rules, because one machine cannot do that in an hour: is the gap's stake bound ever the lower one?
+
+**The run**, at `0c687a11`, took 294 core-hours with the simulations, which [the gap's entry](minimum-gap.md#conditions-for-the-default) reports. It had 120 machines, of which other tenants took 1.5% at the median and up to 47%.
+Of 929,145 rows, 6 were refused and 17 expired. **Promise 4 broke: four of the region's 120 nodes converged 61 to 77 s after the partition**, and none was ready within 35 s. The checker found no other violation.
+
+| Period | p50 | p99 | Missed | Price to liquidation, p99 | Δ | Stake bound |
+|---|---:|---:|---:|---:|---:|---:|
+| 80 s without faults | **2.56 s** | **4.25 s** | 0 of 154,629 | 3.9 s | 0.32 s | 50.0% |
+| Late release of full bodies, 24%, at honest nodes | 3.3 s | 6.4 s | 2 | 6.2 s | 0.45 s | 50.0% |
+| Hidden bodies, 24%, at honest nodes | 4.5 s | 10.3 s | 0 | 10.0 s | 0.43 s | 49.7% |
+| A fifth Byzantine, at honest nodes | 5.8 s | 13.2 s | 5 of 100,114 | 6.9 s | 0.54 s | 50.0% |
+| 20 to 40 s after that attack | 4.2 s | 7.8 s | 0 | 8.2 s | 0.44 s | 50.0% |
+| A fifth cut off for 120 s | 2.6 s | 6.3 s | 1 | 10.1 s | 0.30 s | Not measured |
+| The next 55 s | 3.7 s | 7.2 s | 0 | 4.7 s | 0.51 s | 50.0% |
+
+The report gave 2.3% for the partition, because it counted the cut-off nodes as online. That is fixed, but the run's record was not kept.
+Three of the refusals were liquidations, whose retries landed. The two under late release were at one node of the most starved machine, whose answers took 0.7-1.0 s; we did not find which rule refused them.
+
+The limit without faults was 1.31 s: five crossings of 0.26 s. Milliseconds from the slot, for the median block or EB:
+
+| Phase | Half | 90% | Last | Under the fifth: half | 90% | Last |
+|---|---:|---:|---:|---:|---:|---:|
+| Announcement received | 29 | 116 | 154 | 136 | 192 | 351 |
+| EB validated | 220 | 405 | 1,314 | 640 | 915 | 2,959 |
+| Voted | 392 | 479 | 660 | 864 | 1,024 | 1,789 |
+| Certificate received | 745 | 816 | 907 | 1,848 | 1,919 | 2,358 |
+| Block adopted | 164 | 261 | 421 | 260 | 331 | 689 |
+| Block executed | 196 | 289 | 808 | 316 | 436 | 3,185 |
+
+| | No faults | Under the fifth |
+|---|---:|---:|
+| Sealing; diffusion; announcement, mean | 0.23; 0.26; 0.32 s | 0.58; 0.93; 0.94 s |
+| Certificate; commit; execution, mean | 0.81; 0.77; 0.23 s | 1.94; 1.39; 0.42 s |
+| The median node computes, of its 4 cores | 13% | 20% |
+| It receives; sends, of its link | 68%; 69% | 78%; 92% |
+| It writes and syncs | 4% | 5% |
+| Announced EBs that were certified | 97% | 57% |
+
+Without faults, nodes mostly waited, and the last of every phase were in the farthest region (49-82%). The typical transaction is within twice the limit. **What stands in the way** is the wait for a leader (0.77 s) and the votes' way to a certificate (0.35 s).
+Under attack, the last were on starved machines, and runs of equivocating leaders stall the lane for about 10 s. Over 5% of that period's rows took 10 s, so 30 minutes with 180 s of it are close to the target of p99 10 s.
