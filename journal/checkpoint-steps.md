@@ -43,3 +43,17 @@ and that scenario's test failed. The vote pool floods those certificates anyway,
 18.1 s with the first version and 17.0 s now. Single seeds range from 11 to 24 s, so those differences are within the noise.
 
 Pools that adopt blocks over 2Δ late split most rounds with a new nominee, so after a failed round a link [nominates an older block](minimum-gap.md#conditions-for-the-default).
+
+## Slow pools receive the source late
+
+That older nominee was not enough: with 0.02 cores at 2 of 6 nodes, seeds 2, 3 and 4 of 0-9 broke `deep_blocks_confirm`. The cutoff was a wrong guess at the cause.
+Up to 540 urgent messages, mostly votes, waited in arrival order for a slow pool's state machine. In seed 2, a certificate took effect there over 6 s late, after the pool had voted from an older source.
+
+| Change, simulated | Failed seeds of 0-9 |
+|---|---|
+| Postpone a slow pool's vote while it verifies a peer's certificate, and a cutoff one more round older | 1 |
+| Control and block messages overtake votes once over 64 messages wait | 1 |
+| The same above 128 messages | 0 |
+| **The same above 128 messages, and the postponed vote** | 0. Chosen |
+
+From inclusion to confirmation, which includes reaching a depth of 3, the slowest transaction of each seed then took 18-29 s. Of seeds 10-19, seed 18 still fails. Slow pools can still adopt blocks late enough to split a round.

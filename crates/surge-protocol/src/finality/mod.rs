@@ -48,6 +48,9 @@ use proofs::Proofs;
 use rounds::Rounds;
 use unknown_votes::UnknownVotes;
 
+/// A slower pool postpones its vote while it verifies a peer's certificate, which may be the source.
+const MAX_SLOWDOWN_WITHOUT_WAIT: f64 = 6.0;
+
 /// The checkpoint state of one node.
 #[derive(Debug)]
 pub struct Finality {
@@ -368,6 +371,11 @@ impl Finality {
         // A vote is sent only after all earlier writes, so it may share the sync of its source's
         // certificate. It would be wasted if that is about to change the chain or to be superseded.
         let proofs = match self.unwritten.back() {
+            None if self.verifying_peer.is_some()
+                && effects.jobs.get_slowdown() > MAX_SLOWDOWN_WITHOUT_WAIT =>
+            {
+                None
+            }
             None => Some(&self.durable),
             Some((_, proofs)) => {
                 (self.verifying_peer.is_none() && proofs.has_nominee_in(view)).then_some(proofs)

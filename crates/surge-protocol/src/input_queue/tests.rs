@@ -37,3 +37,26 @@ fn messages_stay_between_the_start_and_end_of_their_connection() {
         ["old", "disconnection", "connection", "other", "new"]
     );
 }
+
+#[test]
+fn headers_overtake_only_a_backlog_of_votes_without_starving_it() {
+    for (vote_count, expected) in [
+        (8, ["vote"; 5]),
+        (
+            2 * MAX_FIFO_MESSAGE_COUNT,
+            ["vote", "header", "header", "header", "vote"],
+        ),
+    ] {
+        let mut queue = InputQueue::default();
+        for _ in 0..vote_count {
+            queue.push_message(PeerId(1), Priority::Vote, "vote");
+        }
+        for _ in 0..8 {
+            queue.push_message(PeerId(2), Priority::Control, "header");
+        }
+        queue.push_disconnection(PeerId(1), "disconnection");
+        let inputs = drain_queue(queue);
+        assert_eq!(inputs[..5], expected);
+        assert_eq!(inputs.last(), Some(&"disconnection"));
+    }
+}
