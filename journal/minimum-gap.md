@@ -144,9 +144,12 @@ A proposal can no longer lower Δ below 625 ms, or keep a depth of 20 under a ga
 
 ## Conditions for the default
 
-In every scenario with a quarter of a core, the gap's bound must be at least the lottery's. Of the 117 scenario files, 109 were simulated with the default, once each, on at most 10 nodes (more behind relays) and compressed to 40 s of load.
-That understates Δ, which was at most 0.53 s. 106 had a bound of 50%, and two had 49.7% and 49.9%. `audit/region-partition` had 20.5%, against 48.3% under plain Praos, and at its full length 14.1% against 6.0%:
-the figure includes winning blocks that waited for the partition's end, under either rule. `capacity/fee-war-5x` timed out, three files need real processes, and four compare other rules or versions.
+In every scenario with a quarter of a core, the gap's bound must be at least the lottery's. The scenario files were simulated under both rules at `0c687a11`, once each, on at most 40 nodes and compressed to 100 s of load.
+That understates Δ, which was at most 0.50 s. Of the 105 with both results, the gap's bound was the higher one in 101, and the lottery's was never above 49.2%.
+The other four have partitions, and the gap's bound was 8-48%. **That was the report's fault:** it counted cut-off nodes as online when they reached a height on their own fork. The lottery's p95 hid most of those samples, and the gap's mean did not.
+With that fixed, on 16-24 nodes, all four have 50% against 47.3-48.9%.
+Some files timed out or were compressed wrongly, and ran only on 10-16 nodes, with at least 49.7%. `capacity/fee-war-5x` never finished, three files need real processes, and four use rules without a gap.
+With 24% of stake on [600 processes](full-size.md#the-default-at-full-size), `hidden_bodies` refused nothing, and `late_full_release` two of 50,000 rows, at one starved node.
 On 600 processes, with 24% of stake, `sibling_blocks` had a Δ of 0.52 s and `late_release` one of 0.63 s, both with a bound of 50%. Of 83,000 rows each, they missed 7 and 2, and the period without faults missed 18 of 184,000.
 Two submissions were refused under the first attack, none under the second, and 20 without faults.
 

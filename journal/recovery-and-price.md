@@ -162,16 +162,15 @@ A payment that is sent t seconds after the outage began then waits 67 s + t (h L
 
 ## Results and open faults
 
-With the minimum gap, scaled, one seed. No liquidation was refused, and their p99 stayed within about 10 s.
+With the minimum gap, scaled. The last three rows have one seed, and precede the previous section. No liquidation was refused, and their p99 stayed within about 10 s.
 
 | Case | Result |
 |---|---|
-| 60 s without a quorum; payments from 30 s after the return | 1 of 18,000 refused. p99 **22 s**, or about **80 s** with an ancestor in the backlog. **[On 600 processes](full-size.md#the-gaps-attacks-recovery-and-an-outage), 39% missed** |
+| 60 s without a quorum; payments from 30 s after the return, on 24 nodes and two seeds | None refused. p99 **15-18 s**, or about **85 s** with an ancestor in the backlog. [On 600 processes](full-size.md#recovery-without-the-false-shortage), 1.1% missed |
 | 180 s without a quorum; the same payments | **Up to 1.5% refused**, mostly because a parent waits at another node for over 45 s. p99 **13 s**; with an ancestor in the backlog, the p50 is **62 s** |
 | Twice the capacity | Admitted p99 of **82 s** in the worst 20 s |
 | 30% of stake on slow links | About 170 tx/s land. The admitted p99 is up to **60 s** |
 
-- The bundles that waited for the quorum are certified only 34 s after its return, and new transactions wait behind them.
 - The heaviest traders own most of the backlog and need all of it at once, while their nodes have only their share of the spare capacity.
 - A gateway without stake lists nothing.
 - Prices count a bundle's mean transaction size, so unselected padding inflates the paid bytes.
