@@ -54,7 +54,7 @@ about 5% of a profile. So chains with a budget above 4 MB/s, whose limit is the 
 | Three real processes at a fifth of the scale, on seed 7: 1,100 unpadded payments a second on 2 Mb/s, for 180 s | 58% landed; 0.49 IP bytes per payload byte | All landed, p99 6.9 s; 0.32 |
 | Ten simulated nodes without a gap, on seed 1: 5,500 a second on 10 Mb/s, for 200 s | | All landed, p99 10.5 s; 0.40 |
 
-Each is one run. 5,500 tx/s did not run on real processes: the load generator alone took over two of the three cores that were free.
+Each is one run. On 24 cores, ten real processes later landed 5,500 tx/s with a p99 of 5.4 s, and 0.41 IP bytes per payload byte.
 
 Among the 600, a node that had run from the start repaired at most 1% of its bundles. One that had restarted repaired 60% in its first 30 s, and 15% a minute later.
 The dictionary reached 28 MB, and 37 MB after a restart.

@@ -66,3 +66,21 @@ number of rounds, about 170 a second in the surge, so a delay that gathers large
 
 With five nodes and the load generator on three cores, the first version of the pool refused 44% of the surge, where three separate gateways, or one, refused
 nothing. Those cores were saturated, the members held most of the stake, and the lane's estimated capacity fell to 310 kB/s.
+
+## The surge on three shared cores
+
+The tail of these runs, under plain Praos, vanished with 16 cores and the gap.
+
+`surge bench scenarios/gateway-pool/surge.toml` sends 2,000 tx/s for 50 s to three gateways with 10 Mb/s links. These are three alternating runs of it, and of
+the same load at one of those nodes without a pool. The pool needs about twice the CPU time in total, and its threads waited for a core three to four times as long.
+It has not been measured with a machine for each gateway.
+
+| | The pool | One gateway |
+|---|---|---|
+| Refused | 0 | 0 |
+| Not landed 20 s after the load | 0, **1.1%**, 0 | 0 |
+| Answer, p50 | 86, 121, 96 ms | 42 ms |
+| Inclusion, p50 | 4.8, 6.6, 3.9 s | 4.0, 3.6, 3.5 s |
+| Inclusion, p99 | 17.5 s, **a miss**, 7.9 s | 11.1, 10.6, 8.3 s |
+| Bytes received per payload byte, first run | 0.71 | 0.71 |
+| The busiest node | 0.7 cores, 320-400 MiB | 0.45 cores, 170-190 MiB |
