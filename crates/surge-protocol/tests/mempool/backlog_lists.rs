@@ -189,9 +189,10 @@ fn a_requested_parent_overtakes_the_local_children_of_the_backlog() {
 
 #[test]
 fn requests_for_a_whole_backlog_add_no_release_while_the_link_has_a_long_queue() {
-    let [control_count, sealed_count] = [0, 480].map(|request_count| {
+    let [control_bytes, queued_bytes] = [0, 480].map(|request_count| {
         let mut nodes = create_nodes(&create_slow_network());
         let backlog = create_listed_backlog(&mut nodes);
+        nodes[0].commit_pool();
         let keys = (backlog[..request_count].iter())
             .map(|payment| u32::from_be_bytes(*payment.id().as_ref().first_chunk().unwrap()));
         nodes[0].load.download_backlog_bytes = 3 * SLOW_BYTES_PER_S;
@@ -201,10 +202,10 @@ fn requests_for_a_whole_backlog_add_no_release_while_the_link_has_a_long_queue()
             2,
             MempoolMessage::MissingParents(keys.collect()),
         );
-        nodes[0].advance_seconds(1);
-        nodes[0].get_sealed_ids().len()
+        nodes[0].advance_seconds(5);
+        nodes[0].get_metric("mempool_queued_bytes")
     });
-    assert_eq!(sealed_count, control_count);
+    assert_eq!(queued_bytes, control_bytes);
 }
 
 #[test]
