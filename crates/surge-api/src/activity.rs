@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use indexmap::IndexMap;
 use surge_consensus::{AnnouncementId, BlockHash};
-use surge_protocol::{ChainView, Notification};
+use surge_core::ChainView;
+use surge_protocol::Notification;
 
 use super::chain::{find_fork_height, get_blocks_after};
 use super::types::EbProgress;

@@ -7,13 +7,13 @@ use itertools::Itertools;
 use lru::LruCache;
 use serde::Deserialize;
 use surge_consensus::{AppliedBlock, BlockHash, Height};
+use surge_core::{
+    BranchView, ChainView, ConfirmedBlock, HistoryGap, SubmitError, TransactionLocation,
+};
 use surge_ledger::{
     LedgerState, Output, OutputReference, Slot, TransactionId, VerifiedTransaction, get_height,
 };
-use surge_protocol::{
-    BranchView, ChainView, ConfirmedBlock, HistoryGap, SubmitError, TransactionLocation,
-    mempool::PendingView,
-};
+use surge_mempool::PendingView;
 use surge_storage::{BlockRecord, Reader};
 
 use super::error::{ApiError, ApiResult};
@@ -98,7 +98,7 @@ pub struct Chain<'a> {
     pub state: &'a ApiState,
     pub view: Arc<ChainView>,
     pub branch: Arc<BranchView>,
-    pub readiness: surge_protocol::Readiness,
+    pub readiness: surge_core::Readiness,
     /// Taken after `view`, so it has every block up to `view.confirmed`. Any later block that it
     /// has counts as absent, because its confirmation may not be durable.
     pub store: Reader,
@@ -114,9 +114,7 @@ impl<'a> Chain<'a> {
         // The node confirms the ancestors of a restart block before it can verify the statement.
         if view.chain.confirmed.height < state.config.get_era_checkpoint().height {
             let problem = view.readiness.check_chain().err();
-            return Err(problem
-                .unwrap_or(surge_protocol::Problem::CatchingUp)
-                .into());
+            return Err(problem.unwrap_or(surge_core::Problem::CatchingUp).into());
         }
         let store = state.database.read()?;
         Ok(Self {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use surge_consensus::{BlockBody, Bundle, BundleHash, EbHash, Height, Manifest, ManifestEntry};
+use surge_core::{Object, ObjectKey, TransactionLocation};
 use surge_ledger::{VerifiedTransaction, restore_transaction};
-use surge_protocol::{Object, ObjectKey, TransactionLocation};
 use surge_storage::BlockRecord;
 
 use super::chain::{Chain, report_missing_data};

@@ -6,8 +6,8 @@
 use std::{fmt, str::FromStr};
 
 use surge_consensus::{BlockHash, ChainConfig, Height, RestartStatement};
+use surge_core::ChainView;
 use surge_crypto::Hash32;
-use surge_protocol::ChainView;
 
 use super::types::BlockPoint;
 

@@ -6,8 +6,8 @@ use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde_json::Value;
+use surge_core::SubmitError;
 use surge_ledger::TransactionError;
-use surge_protocol::SubmitError;
 use surge_storage::StorageError;
 
 use super::types::ErrorBody;
@@ -78,8 +78,8 @@ impl From<tokio::task::JoinError> for ApiError {
     }
 }
 
-impl From<surge_protocol::Problem> for ApiError {
-    fn from(problem: surge_protocol::Problem) -> Self {
+impl From<surge_core::Problem> for ApiError {
+    fn from(problem: surge_core::Problem) -> Self {
         Self::unavailable(problem)
     }
 }

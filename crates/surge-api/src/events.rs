@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use serde_json::{Value, json};
 use surge_consensus::{BlockHash, Height};
-use surge_protocol::ChainView;
+use surge_core::ChainView;
 use surge_runtime::clock::get_time;
 use tokio::sync::watch;
 use tokio::time::timeout;

@@ -6,7 +6,7 @@ use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use futures_util::future::BoxFuture;
-use surge_protocol::Problem;
+use surge_core::Problem;
 use tokio::sync::watch;
 
 use super::ApiState;

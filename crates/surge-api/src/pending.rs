@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use surge_core::ChainView;
 use surge_ledger::{TransactionId, VerifiedTransaction};
-use surge_protocol::ChainView;
-use surge_protocol::mempool::{PendingChange, PendingOutputIndex, PendingQuery, PendingView};
+use surge_mempool::{PendingChange, PendingOutputIndex, PendingQuery, PendingView};
 use tokio::sync::watch;
 
 use super::ApiState;
@@ -143,7 +143,7 @@ impl PendingTransactions {
 mod tests {
     use std::sync::mpsc;
 
-    use surge_protocol::BranchView;
+    use surge_core::BranchView;
 
     use super::*;
     use crate::testing::create_state;

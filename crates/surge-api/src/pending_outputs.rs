@@ -7,7 +7,7 @@ use indexmap::IndexMap;
 use surge_ledger::{
     Credential, Output, OutputKey, OutputReference, TransactionId, VerifiedTransaction,
 };
-use surge_protocol::mempool::{PendingQuery, PendingView};
+use surge_mempool::{PendingQuery, PendingView};
 
 use crate::chain::Chain;
 use crate::error::ApiResult;

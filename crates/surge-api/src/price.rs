@@ -34,7 +34,7 @@ impl ApiState {
             recommended_fee_per_byte: priority_fee.unwrap_or(parameters.fee_per_byte),
             recommended_surplus_per_byte: get_surplus("mempool_surplus_per_byte"),
             recommended_ranking_surplus_per_byte: get_surplus("mempool_ranking_surplus_per_byte"),
-            steps_per_byte: surge_protocol::mempool::STEPS_PER_BYTE,
+            steps_per_byte: surge_mempool::STEPS_PER_BYTE,
         })
     }
 }

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use surge_protocol::{TICK_INTERVAL, WorkerPool};
+use surge_core::{TICK_INTERVAL, WorkerPool};
 use tokio::runtime::{Builder, Runtime};
 
 /// A wakeup costs more CPU than a request, so a busy reactor sleeps this long whenever it is idle.

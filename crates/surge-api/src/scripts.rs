@@ -4,12 +4,12 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
+use surge_core::TransactionLocation;
 use surge_crypto::{Hash28, Hash32};
 use surge_ledger::{
     Datum, Language, LedgerState, MAX_TRANSACTION_BYTES, Output, OutputKey, OutputReference,
     Script, TransactionId, VerifiedTransaction,
 };
-use surge_protocol::TransactionLocation;
 
 use super::access::Client;
 use super::chain::Chain;

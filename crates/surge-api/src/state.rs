@@ -9,11 +9,10 @@ use parking_lot::Mutex;
 use surge_consensus::{
     AppliedBlock, ChainConfig, EpochContext, Genesis, Height, Parameters, Timestamp,
 };
+use surge_core::{BranchView, ChainView, Problem, Readiness};
 use surge_ledger::Slot;
-use surge_protocol::mempool::FeeFloor;
-use surge_protocol::{
-    BranchView, ChainView, Notification, Problem, Readiness, SUSPENSION_THRESHOLD,
-};
+use surge_mempool::FeeFloor;
+use surge_protocol::{Notification, SUSPENSION_THRESHOLD};
 use surge_runtime::{
     clock::{get_time, get_uptime},
     metrics::Metrics,

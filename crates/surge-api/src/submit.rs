@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
+use surge_core::{AdmissionStatus, ClientKey, SubmitError};
 use surge_ledger::{
     MAX_TRANSACTION_BYTES, TransactionId, VerifiedTransaction, compute_transaction_id,
     verify_transactions,
 };
-use surge_protocol::{AdmissionStatus, ClientKey, SubmitError};
 use tokio::sync::{mpsc, oneshot};
 
 use self::batching::{Batcher, UnansweredToken};

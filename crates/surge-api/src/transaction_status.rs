@@ -2,11 +2,9 @@
 
 use std::cell::LazyCell;
 
+use surge_core::{Expiry, TransactionLocation};
 use surge_ledger::TransactionId;
-use surge_protocol::mempool::{
-    PendingDetail, PendingStage, TransactionState, get_transaction_state,
-};
-use surge_protocol::{Expiry, TransactionLocation};
+use surge_mempool::{PendingDetail, PendingStage, TransactionState, get_transaction_state};
 use surge_storage::BlockRecord;
 
 use super::chain::{Chain, select_transaction_id};

@@ -8,7 +8,7 @@ use surge_consensus::{
 };
 use surge_crypto::{Hash32, bls};
 use surge_ledger::{PoolId, ProtocolVersion, TransactionId};
-use surge_protocol::mempool::Conflict;
+use surge_mempool::Conflict;
 use utoipa::ToSchema;
 
 pub use super::feed_filter::FeedOutput;

@@ -116,7 +116,7 @@ impl Default for PeerConfig {
             relay_addresses: Vec::new(),
             link_mbit_s: 10.0,
             target_peer_count: 12,
-            snapshot_threshold_s: surge_protocol::DEFAULT_SNAPSHOT_THRESHOLD.as_secs(),
+            snapshot_threshold_s: surge_core::DEFAULT_SNAPSHOT_THRESHOLD.as_secs(),
             fetch_history: true,
         }
     }

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use surge_protocol::limits::LimitsError;
+use surge_core::limits::LimitsError;
 use surge_storage::StorageError;
 
 /// Why a node cannot start.

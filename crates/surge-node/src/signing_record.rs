@@ -9,8 +9,9 @@ use std::{
 };
 
 use surge_consensus::{ChainConfig, Timestamp};
+use surge_core::{RecoveredState, Store};
 use surge_crypto::Hash32;
-use surge_protocol::{RecoveredState, Store, finality::SigningRecord};
+use surge_protocol::finality::SigningRecord;
 use surge_storage::Database;
 
 use crate::{NodeConfig, NodeError, files};

@@ -3,8 +3,8 @@
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use surge_consensus::{ChainRule, Genesis, generate_pool};
+use surge_core::Metric;
 use surge_ledger::LedgerGenesis;
-use surge_protocol::Metric;
 
 use crate::{
     NodeConfig, NodeError, files::evolve_key_file, metrics::Metrics, read_keys, write_keys,

@@ -1,5 +1,6 @@
 //! The handle through which components read the time and emit outputs.
 
+mod mempool;
 #[cfg(test)]
 mod tests;
 
@@ -14,11 +15,12 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use surge_codec::Dictionary;
 use surge_consensus::Timestamp;
-
-use crate::{
-    Job, JobId, JobScheduler, Message, Notification, Output, PeerId, Priority, Problem,
-    ProtocolLimits, Readiness, Record, VersionedMessage, WireVersion, WriteTicket,
+use surge_core::{
+    JobId, PeerId, Priority, Problem, ProtocolLimits, Readiness, Record, VersionedMessage,
+    WireVersion, WriteTicket,
 };
+
+use crate::{Job, JobScheduler, Message, Notification, Output};
 
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 

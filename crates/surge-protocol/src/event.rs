@@ -3,17 +3,15 @@
 use std::{net::SocketAddr, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use surge_consensus::{Height, PoolKeys, Timestamp};
-use surge_crypto::ed25519;
-use surge_ledger::{Slot, TransactionError, VerifiedTransaction};
-
-use crate::{
-    Job, JobResult, Message, Metric, Notification, Priority, Problem, Record, WriteTicket,
-    finality::SigningRecord,
-    mempool::{GatewayPoolEvent, PoolChange},
+use surge_core::{
+    ClientKey, Metric, PeerId, PeerInfo, Priority, Problem, Record, SubmissionId, SubmitError,
+    TICK_INTERVAL, WriteTicket,
 };
+use surge_ledger::VerifiedTransaction;
+use surge_mempool::{GatewayPoolEvent, PoolChange};
 
-/// Period of [`Event::Tick`]. It divides every slot length, so forging starts on time.
-pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
+use crate::{Job, JobResult, Message, Notification, finality::SigningRecord};
+
 /// A gap this long between events means that the process was suspended, so its view is stale.
 pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(4);
 
@@ -38,75 +36,6 @@ pub trait StateMachine: Send {
 
     /// Returns the current value of every protocol counter and gauge.
     fn collect_metrics(&self) -> Vec<Metric>;
-}
-
-/// Identifies one connection. A driver never reuses a value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PeerId(pub u64);
-
-/// What the transport knows about an authenticated connection.
-#[derive(Clone, Debug)]
-pub struct PeerInfo {
-    /// The node key that the peer proved in the handshake.
-    pub identity: ed25519::PublicKey,
-    pub address: SocketAddr,
-    /// Whether this node dialed the connection.
-    pub is_outbound: bool,
-    /// Round-trip time measured in the handshake.
-    pub round_trip_time: Duration,
-    /// The newest version that both nodes speak.
-    pub wire_version: crate::WireVersion,
-}
-
-/// Pairs an [`Event::Submit`] with its [`Output::SubmitResult`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct SubmissionId(pub u64);
-
-/// Identifies the sender of an [`Event::Submit`]. Clients share the script workers fairly.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ClientKey(pub u64);
-
-/// Why a submission was refused. A refused transaction leaves no trace on the node.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum SubmitError {
-    #[error(transparent)]
-    Invalid(#[from] TransactionError),
-    #[error("{0}")]
-    Conflict(String),
-    #[error("the mempool is full at this fee; retry after {} s or pay a higher fee", retry_after.as_secs())]
-    Overloaded { retry_after: Duration },
-    #[error("the node is catching up")]
-    NotSynced,
-    #[error("{0}, unless the transaction is in a block that this node has not fetched yet")]
-    HistoryIncomplete(TransactionError),
-    #[error("{0}, but this node has no recent evidence that a majority of stake shares its chain")]
-    ChainUnverified(TransactionError),
-    #[error("{0}, but this node has not executed its newest blocks yet")]
-    ExecutionPending(TransactionError),
-    #[error("the TTL is slot {ttl}; at the current load it must be slot {min_ttl} or later, {} s from now", min_lifetime.as_secs())]
-    TtlTooShort {
-        ttl: Slot,
-        min_ttl: Slot,
-        min_lifetime: Duration,
-    },
-    #[error(transparent)]
-    Unavailable(Problem),
-    /// The leader of the node's gateway pool has refused it for the load.
-    #[error("{message}")]
-    LeaderOverloaded {
-        message: String,
-        retry_after: Duration,
-    },
-    #[error("the leader of the gateway pool cannot decide: {0}")]
-    LeaderUnavailable(String),
-    /// Unlike the others, this is no refusal.
-    #[error(
-        "the gateway has lost contact with its pool, which may have stored the transaction; submit it again"
-    )]
-    Undecided,
-    /// The node cannot tell whether the transaction is confirmed.
-    #[error(transparent)]
-    StoreUnreadable(#[from] crate::ReadError),
 }
 
 /// An input of the state machine.
@@ -143,7 +72,7 @@ pub enum Event {
     JobFinished(JobResult),
     /// Follows the results of each [`Output::Job`], with its `worker`.
     WorkerIdle(usize),
-    /// Every write up to and including this ticket is durable and visible to [`Store`](crate::Store).
+    /// Every write up to and including this ticket is durable and visible to [`Store`](surge_core::Store).
     Written(WriteTicket),
     /// The signature log holds the signed messages of these writes, whose `Written` comes later.
     SignaturesLogged(RangeInclusive<WriteTicket>),

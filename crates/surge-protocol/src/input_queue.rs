@@ -5,7 +5,7 @@ mod tests;
 
 use std::{collections::VecDeque, iter, mem};
 
-use crate::{PeerId, Priority};
+use surge_core::{PeerId, Priority};
 
 /// Urgent messages that may precede one bulk message and one submission. A peer chooses the priority
 /// of its messages, so a strict order would let it starve the others.
@@ -14,13 +14,6 @@ const URGENT_MESSAGES_PER_ROUND: usize = 32;
 const MAX_FIFO_MESSAGE_COUNT: usize = 128;
 /// One in this many urgent messages is still the oldest one, so that no peer starves the votes.
 const FIFO_INTERVAL: usize = 4;
-
-impl Priority {
-    /// Returns whether the messages of this stream yield to headers, announcements and votes.
-    pub fn is_bulk(self) -> bool {
-        self > Self::Vote
-    }
-}
 
 /// The messages of the streams that are not bulk, each with its arrival index.
 struct UrgentMessages<T> {

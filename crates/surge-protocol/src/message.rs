@@ -1,55 +1,9 @@
 //! The envelope of all peer messages. Each component defines its own messages.
 
 use minicbor::{CborLen, Decode, Encode};
+use surge_core::{VersionedMessage, WireVersion};
 
-use crate::{
-    VersionedMessage, WireVersion, chain, clock, diffusion, endorsement, finality, mempool, peers,
-    sync, votes,
-};
-
-/// Upper bound on the encoding of one [`Message`].
-pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
-
-/// Uplink priority, highest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]
-#[cbor(index_only)]
-pub enum Priority {
-    /// Headers, announcements, offers and requests.
-    #[n(0)]
-    Control,
-    /// Ranking block bodies.
-    #[n(1)]
-    Block,
-    /// Votes and certificates.
-    #[n(2)]
-    Vote,
-    /// Data of EBs that a recent ranking block commits.
-    #[n(3)]
-    Committed,
-    #[n(4)]
-    Certified,
-    #[n(5)]
-    Uncertified,
-    /// Bundles that no EB references yet.
-    #[n(6)]
-    Unreferenced,
-    /// Old blocks, for a node that catches up.
-    #[n(7)]
-    History,
-}
-
-impl Priority {
-    pub const ALL: [Self; 8] = [
-        Self::Control,
-        Self::Block,
-        Self::Vote,
-        Self::Committed,
-        Self::Certified,
-        Self::Uncertified,
-        Self::Unreferenced,
-        Self::History,
-    ];
-}
+use crate::{chain, clock, diffusion, endorsement, finality, peers, sync, votes};
 
 /// A message between two peers.
 #[derive(Clone, Debug, Encode, Decode, CborLen, derive_more::From)]
@@ -71,7 +25,7 @@ pub enum Message {
     #[n(5)]
     Finality(#[n(0)] finality::FinalityMessage),
     #[n(6)]
-    Mempool(#[n(0)] mempool::MempoolMessage),
+    Mempool(#[n(0)] surge_mempool::MempoolMessage),
     #[n(7)]
     Clock(#[n(0)] clock::ClockMessage),
     #[n(8)]
@@ -115,5 +69,47 @@ impl Message {
             Self::Finality(_) => "checkpoint",
             Self::Mempool(_) => "forward",
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surge_consensus::{Bundle, BundleMarks, ChainRule, QueueReport, testing::TestNetwork};
+    use surge_ledger::ProtocolVersion;
+
+    use super::*;
+    use crate::diffusion::DiffusionMessage;
+
+    /// A peer of wire version 5 cannot decode the report, and would ban the sender.
+    #[test]
+    fn bundle_with_a_queue_report_needs_wire_version_6() {
+        let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+        for (queue_report, expected) in [
+            (None, WireVersion::V5),
+            (Some(QueueReport::default()), WireVersion::V6),
+        ] {
+            let marks = BundleMarks {
+                is_urgent: false,
+                queue_report,
+            };
+            let bundle = Bundle::sign_for_version(
+                &network.config,
+                ProtocolVersion::V5,
+                &network.pools[0].keys.node_key,
+                0,
+                marks,
+                vec![network.create_payment(0).bytes().clone()],
+            );
+            let message = Message::from(DiffusionMessage::Bundle(bundle));
+            assert_eq!(message.get_min_version(), expected);
+        }
+    }
+
+    #[test]
+    fn bundle_with_a_plutus_v1_witness_needs_wire_version_6() {
+        let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+        let verified = network.create_bundle(0, &[network.create_plutus_v1_mint(0)]);
+        let message = Message::from(DiffusionMessage::Bundle(verified.bundle.clone()));
+        assert_eq!(message.get_min_version(), WireVersion::V6);
     }
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use surge_consensus::{AnnouncementId, EbReference, Header};
+use surge_core::{BranchView, ChainView, Readiness};
 use surge_ledger::{Coin, PoolId, Slot};
-
-use crate::{BranchView, ChainView, Readiness, mempool::PendingChange};
+use surge_mempool::PendingChange;
 
 /// A change that clients or operators can observe.
 #[derive(Clone, Debug)]
@@ -17,7 +17,7 @@ pub enum Notification {
     /// The node's own pending transactions changed.
     PendingChanged(PendingChange),
     /// The lowest admissible fee changed. It starts at the minimum.
-    FeeFloorChanged(crate::mempool::FeeFloor),
+    FeeFloorChanged(surge_mempool::FeeFloor),
     /// The node's problems changed. Also sent once at the start.
     ReadinessChanged(Readiness),
     /// The number of applied blocks that may lack bundles changed. It starts at 0.

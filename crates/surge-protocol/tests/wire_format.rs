@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use minicbor::{Decode, Encode};
 use surge_consensus::testing::{BlockContent, TestNetwork, create_proposal, select_bundles};
 use surge_consensus::*;
+use surge_core::{ChainPoint, ObjectKey, Priority};
 use surge_crypto::{Hash32, codec};
-use surge_protocol::ChainPoint;
+use surge_mempool::{BacklogList, EncodedTransaction, MempoolMessage};
+use surge_protocol::Message;
 use surge_protocol::chain::ChainMessage;
 use surge_protocol::clock::ClockMessage;
 use surge_protocol::diffusion::{
@@ -15,11 +17,9 @@ use surge_protocol::diffusion::{
 };
 use surge_protocol::endorsement::EndorsementMessage;
 use surge_protocol::finality::FinalityMessage;
-use surge_protocol::mempool::{BacklogList, EncodedTransaction, MempoolMessage};
 use surge_protocol::peers::{Advertisement, Endpoint, PeerMessage};
 use surge_protocol::sync::SyncMessage;
 use surge_protocol::votes::VoteMessage;
-use surge_protocol::{Message, ObjectKey, Priority};
 
 const SCHEMA: &str = include_str!("../../../docs/wire.cddl");
 
@@ -464,7 +464,7 @@ fn sync_messages_match_the_schema() {
             },
             SyncMessage::GetCertificate(7),
             SyncMessage::Certificate(
-                surge_protocol::testing::create_finality_proof(
+                surge_core::testing::create_finality_proof(
                     &TestNetwork::new(ChainRule::Pipelined, &[1_000_000_000]),
                     7,
                 )

@@ -7,7 +7,7 @@ use prometheus::{
     Gauge, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry,
     TextEncoder, core::Collector,
 };
-use surge_protocol::{Metric, PeerId, PeerInfo};
+use surge_core::{Metric, PeerId, PeerInfo};
 
 /// Upper bounds of the buckets of every duration histogram, in seconds.
 const DURATION_BUCKETS: [f64; 8] = [0.001, 0.005, 0.02, 0.05, 0.1, 0.25, 1.0, 5.0];
@@ -174,7 +174,7 @@ impl Metrics {
     }
 
     /// Replaces the samples of the state machine's readiness, which are stale while it is stalled.
-    pub fn set_readiness(&self, readiness: &surge_protocol::Readiness) {
+    pub fn set_readiness(&self, readiness: &surge_core::Readiness) {
         let mut samples = self.protocol.lock();
         samples.retain(|sample| !matches!(sample.name, "synced" | "problem"));
         samples.extend(readiness.list_metrics());

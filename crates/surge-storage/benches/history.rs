@@ -14,12 +14,12 @@ use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
 use surge_consensus::testing::{TestNetwork, select_bundles};
 use surge_consensus::{AppliedBlock, ChainRule, EbData};
+use surge_core::{Admission, AdmissionStatus, Object, Record, Store};
 use surge_crypto::Hash32;
 use surge_ledger::{
     Address, Credential, GenesisOutput, NativeScript, Output, ScriptExpression, TEST_NETWORK_ID,
     TransactionBuilder, TransactionId, Value, VerifiedTransaction, verify_transaction,
 };
-use surge_protocol::{Admission, AdmissionStatus, Object, Record, Store};
 use surge_storage::Database;
 
 #[global_allocator]

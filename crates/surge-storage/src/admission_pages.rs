@@ -1,7 +1,7 @@
 //! Lists all admissions in pages, each from its own snapshot of the store.
 
+use surge_core::Admission;
 use surge_crypto::codec;
-use surge_protocol::Admission;
 
 use crate::{
     Reader,

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use surge_consensus::{ChainConfig, Height};
-use surge_protocol::RecoveredState;
+use surge_core::RecoveredState;
 
 use self::table_copy::TableCopy;
 use crate::committed_ebs::CONFIRMED_DIRECTORY_NAME;

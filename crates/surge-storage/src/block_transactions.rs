@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use surge_core::{ConfirmedBlock, Object, ObjectKey};
 use surge_ledger::{VerifiedTransaction, restore_transaction};
-use surge_protocol::{ConfirmedBlock, Object, ObjectKey};
 
 use crate::error::Result;
 use crate::reader::Reader;

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use fjall::Keyspace;
 use surge_consensus::Height;
+use surge_core::{Object, ObjectKey};
 use surge_crypto::codec;
-use surge_protocol::{Object, ObjectKey};
 
 use crate::Database;
 use crate::error::Result;

@@ -12,11 +12,11 @@ use parking_lot::{Mutex, RwLock};
 use surge_consensus::{
     BlockLink, ChainConfig, CheckpointCertificate, EpochSummary, Genesis, Height,
 };
-use surge_ledger::{Epoch, OutputHashes, OutputSet, TransactionId};
-use surge_protocol::{
+use surge_core::{
     Admission, AdmissionStatus, ChunkKey, ConfirmedBlock, Expiry, HistoryGap, Object, ObjectKey,
     ReadError, ReadResult, Record, RecoveredState, Store, TransactionLocation,
 };
+use surge_ledger::{Epoch, OutputHashes, OutputSet, TransactionId};
 
 use crate::committed_ebs::FileChange;
 use crate::error::{Result, StorageError};

@@ -5,7 +5,7 @@
 //! | Entry | Content |
 //! |---|---|
 //! | `format` | The format version and the genesis hash |
-//! | `store/tables` | An LSM tree with every [`Record`](surge_protocol::Record) and the indexes |
+//! | `store/tables` | An LSM tree with every [`Record`](surge_core::Record) and the indexes |
 //! | `store/outputs` | The UTxO set of a recent confirmed block and the transaction index; `tables` has the changes since |
 //! | `store/committed` | The effects of the EBs that unconfirmed blocks commit, which shorten a restart |
 //! | `store/confirmed` | Those of the confirmed blocks that `outputs` does not have yet |

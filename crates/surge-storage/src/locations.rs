@@ -7,9 +7,9 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use surge_consensus::{AppliedBlock, Height};
+use surge_core::TransactionLocation;
 use surge_crypto::{Hash32, codec};
 use surge_ledger::TransactionId;
-use surge_protocol::TransactionLocation;
 
 use crate::error::Result;
 use crate::reader::require;

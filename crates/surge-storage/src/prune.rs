@@ -6,9 +6,9 @@ use std::sync::{Arc, Weak};
 
 use fjall::OwnedWriteBatch;
 use surge_consensus::{BlockHash, ChainConfig, Height};
+use surge_core::{ConfirmedBlock, MAX_CLOCK_SKEW, Object, ObjectKey};
 use surge_crypto::codec;
 use surge_ledger::Slot;
-use surge_protocol::{ConfirmedBlock, Object, ObjectKey, diffusion::MAX_CLOCK_SKEW};
 
 use crate::engine::Engine;
 use crate::error::{Result, StorageError};

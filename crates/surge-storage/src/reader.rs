@@ -13,11 +13,9 @@ use surge_consensus::{
     BlockBody, BlockHash, BlockLink, Bundle, ChainConfig, CheckpointCertificate, Committee,
     EpochSummary, Height, Manifest, StakeSnapshot,
 };
+use surge_core::{Admission, HistoryGap, Object, ObjectKey, TransactionLocation, UnlinkedHistory};
 use surge_crypto::codec;
 use surge_ledger::{Epoch, ProtocolVersion, TransactionId};
-use surge_protocol::{
-    Admission, HistoryGap, Object, ObjectKey, TransactionLocation, UnlinkedHistory,
-};
 
 use crate::error::{Result, StorageError};
 use crate::schema::{BlockRecord, Prefix, Tables};

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use minicbor::bytes::ByteVec;
 use surge_consensus::{AppliedBlock, BlockSummary, ChainConfig, ChainSummary, Height};
+use surge_core::RecoveredState;
 use surge_crypto::codec;
 use surge_ledger::{OutputSet, Slot};
-use surge_protocol::RecoveredState;
 
 use crate::committed_ebs::CommittedEbFiles;
 use crate::directory::{Directory, set_directory_aside};

@@ -9,9 +9,9 @@ use fjall::config::{FilterPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
 use minicbor::{Decode, Encode};
 use surge_consensus::{AppliedBlock, BlockHash, BlockLink, Certificate, Height};
+use surge_core::{ConfirmedBlock, ObjectKey, SignedKind};
 use surge_crypto::codec;
 use surge_ledger::Slot;
-use surge_protocol::{ConfirmedBlock, ObjectKey, SignedKind};
 
 use crate::damaged_objects::insert_damage_marker;
 use crate::engine::{Engine, LEVEL_0_TABLE_COUNT, MEMTABLE_BYTES, repair_compaction};

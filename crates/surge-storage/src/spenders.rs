@@ -10,9 +10,9 @@ use itertools::Itertools;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 use surge_consensus::Height;
+use surge_core::TransactionLocation;
 use surge_crypto::codec;
 use surge_ledger::{OutputReference, TransactionId};
-use surge_protocol::TransactionLocation;
 
 use crate::Reader;
 use crate::error::Result;

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use itertools::{EitherOrBoth, Itertools};
 use minicbor::bytes::ByteVec;
 use surge_consensus::{AppliedBlock, Height};
+use surge_core::Record;
 use surge_crypto::codec;
 use surge_ledger::{Output, OutputReference};
-use surge_protocol::Record;
 
 use crate::Database;
 use crate::error::Result;

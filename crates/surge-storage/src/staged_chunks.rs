@@ -10,12 +10,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use surge_core::ChunkKey;
 use surge_crypto::codec;
 use surge_ledger::{
     Coin, Credential, Output, OutputChunk, OutputKey, OutputReference, OutputTable, Position,
     TransactionId,
 };
-use surge_protocol::ChunkKey;
 
 use crate::directory::remove_directory;
 use crate::error::Result;

@@ -12,9 +12,9 @@ use fjall::OwnedWriteBatch;
 use itertools::Itertools;
 use minicbor::bytes::ByteSlice;
 use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Height, StakeSnapshot};
+use surge_core::{Admission, HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey, Record};
 use surge_crypto::codec;
 use surge_ledger::{Slot, TransactionId};
-use surge_protocol::{Admission, HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey, Record};
 
 use crate::committed_ebs::CommittedEbFiles;
 use crate::error::{Result, StorageError};

@@ -17,9 +17,9 @@ use itertools::{Either, Itertools};
 pub use pages::{ALL_POSITIONS, Position, SpanCache, get_location, get_position};
 pub use supplies::SupplyCache;
 use surge_consensus::Height;
+use surge_core::TransactionLocation;
 use surge_crypto::Hash28;
 use surge_ledger::Credential;
-use surge_protocol::TransactionLocation;
 use surge_storage::{HistoryIndex, IndexedBlock, IndexedRange, Posting, Totals};
 pub use terms::{Term, compute_totals, hash_transaction_terms};
 

@@ -7,8 +7,8 @@ use std::ops::RangeInclusive;
 
 use imbl::OrdMap;
 use surge_consensus::{BlockHash, Height};
+use surge_core::TransactionLocation;
 use surge_crypto::Hash28;
-use surge_protocol::TransactionLocation;
 
 use super::History;
 use crate::cache::SizedCache;

@@ -13,9 +13,9 @@ use itertools::Itertools;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use surge_consensus::BlockHash;
+use surge_core::TransactionLocation;
 use surge_crypto::{Hash28, Hash32};
 use surge_ledger::{Address, Datum, Output, OutputReference, Slot, TransactionId};
-use surge_protocol::TransactionLocation;
 use utoipa::IntoParams;
 
 use super::ScriptDescription;

@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use surge_consensus::{AppliedBlock, BlockHash, Height};
+use surge_core::ChainView;
 use surge_ledger::OutputReference;
-use surge_protocol::ChainView;
 
 pub use self::aggregates::{Balance, Holders};
 pub use self::list::OutputList;

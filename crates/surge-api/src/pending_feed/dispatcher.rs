@@ -6,7 +6,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 use surge_crypto::Hash28;
 use surge_ledger::{OutputReference, TransactionId};
-use surge_protocol::mempool::{FeedEvent, FeedTransaction, PendingFeed};
+use surge_mempool::{FeedEvent, FeedTransaction, PendingFeed};
 
 use super::events::{RESET_REASON, SharedEvent};
 use super::pacing::EventPacer;

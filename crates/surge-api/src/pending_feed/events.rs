@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 use surge_consensus::BlockHash;
 use surge_ledger::TransactionId;
-use surge_protocol::mempool::FeedEvent;
+use surge_mempool::FeedEvent;
 use utoipa::ToSchema;
 
 use crate::feed_filter::{FeedOutput, list_inputs};

@@ -5,7 +5,7 @@ use std::collections::{VecDeque, hash_map::Entry};
 
 use foldhash::HashMap;
 use surge_ledger::TransactionId;
-use surge_protocol::mempool::FeedEvent;
+use surge_mempool::FeedEvent;
 
 use crate::types::BlockPoint;
 
@@ -104,7 +104,7 @@ mod tests {
     use std::sync::Arc;
 
     use surge_consensus::{ChainRule, testing::TestNetwork};
-    use surge_protocol::mempool::FeedTransaction;
+    use surge_mempool::FeedTransaction;
 
     use super::*;
 

@@ -121,7 +121,7 @@ impl EventQueue {
 
 #[cfg(test)]
 mod tests {
-    use surge_protocol::mempool::FeedEvent;
+    use surge_mempool::FeedEvent;
 
     use super::*;
     use crate::types::BlockPoint;

@@ -5,7 +5,7 @@ mod tests;
 
 use std::{iter, sync::Arc};
 
-use surge_protocol::TICK_INTERVAL;
+use surge_core::TICK_INTERVAL;
 use tokio::{
     sync::mpsc::Receiver,
     time::{Instant, sleep_until},

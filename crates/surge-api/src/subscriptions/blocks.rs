@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use surge_consensus::Height;
+use surge_core::ChainView;
 use surge_crypto::Hash28;
 use surge_ledger::{Address, OutputReference, TransactionId, VerifiedTransaction};
-use surge_protocol::ChainView;
 use surge_storage::Posting;
 
 use super::events::{Contents, Item, Summary, UnconfirmedSummary};

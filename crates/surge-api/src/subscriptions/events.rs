@@ -7,7 +7,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 use surge_consensus::{BlockHash, Height};
 use surge_ledger::{TransactionId, VerifiedTransaction};
-use surge_protocol::mempool::Retraction;
+use surge_mempool::Retraction;
 
 use crate::chunked_text::{ChunkedText, LazyArray};
 use crate::cursor::Cursor;

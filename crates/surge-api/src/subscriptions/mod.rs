@@ -15,7 +15,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use surge_protocol::mempool::{FeedEvent, PendingFeed, PendingView};
+use surge_mempool::{FeedEvent, PendingFeed, PendingView};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 

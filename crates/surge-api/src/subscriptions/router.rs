@@ -10,7 +10,7 @@ use itertools::Itertools;
 use serde_json::Value;
 use surge_crypto::Hash28;
 use surge_ledger::TransactionId;
-use surge_protocol::mempool::{FeedEvent, FeedTransaction, PendingFeed, PendingView};
+use surge_mempool::{FeedEvent, FeedTransaction, PendingFeed, PendingView};
 use tokio::time::Instant;
 
 use super::blocks::{BlockIndex, FollowedChain, IndexedTransaction, iter_terms, read_transactions};

@@ -8,7 +8,7 @@ use axum::extract::{Query, State};
 use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, StreamExt};
-use surge_protocol::Problem;
+use surge_core::Problem;
 use surge_storage::StorageError;
 use tokio_util::io::{ReaderStream, SyncIoBridge};
 

@@ -250,7 +250,8 @@ pub async fn get_account(
 #[cfg(test)]
 mod tests {
     use surge_consensus::Timestamp;
-    use surge_protocol::{Metric, Notification, Readiness};
+    use surge_core::{Metric, Readiness};
+    use surge_protocol::Notification;
 
     use super::*;
     use crate::testing::create_state;

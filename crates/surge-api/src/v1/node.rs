@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::{Extension, Json};
 use surge_consensus::CommitteeAnchor;
-use surge_protocol::{Problem, Readiness};
+use surge_core::{Problem, Readiness};
 
 use crate::access::Client;
 use crate::error::ApiResult;

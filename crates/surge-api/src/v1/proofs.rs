@@ -6,8 +6,8 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use serde::Deserialize;
 use surge_consensus::{FinalizedState, TransactionTree};
+use surge_core::TransactionLocation;
 use surge_ledger::TransactionId;
-use surge_protocol::TransactionLocation;
 use surge_verifier::{CommitteeChange, Proof, ProofDocument, TrustAnchor};
 use utoipa::IntoParams;
 

@@ -104,7 +104,7 @@ async fn only_the_admin_downloads_a_backup() {
         1
     );
 
-    let backfill = surge_protocol::Record::BackfillHeights(1..2);
+    let backfill = surge_core::Record::BackfillHeights(1..2);
     fixture.database.write(&[backfill]).unwrap();
     let (status, _) = send_request(begin_backup("admin-0123456789abcdef")).await;
     assert_eq!(status, 503);
@@ -118,7 +118,7 @@ async fn only_the_admin_downloads_a_backup() {
         surge_storage::restore_backup(&backup[..], directory.path(), &fixture.network.config);
     assert_eq!(restored.unwrap().incomplete_heights, 1..2);
 
-    fixture.set_problems([surge_protocol::Problem::BackfillStalled(1)]);
+    fixture.set_problems([surge_core::Problem::BackfillStalled(1)]);
     let response = begin_backup("admin-0123456789abcdef").send().await.unwrap();
     assert_eq!(response.status(), 200);
     assert_eq!(response.headers()["surge-incomplete-heights"], "1-1");

@@ -51,7 +51,7 @@ async fn no_route_asserts_an_absence_without_evidence() {
             "{path}"
         );
     }
-    fixture.set_problems([surge_protocol::Problem::NoMajorityEvidence]);
+    fixture.set_problems([surge_core::Problem::NoMajorityEvidence]);
     for path in &absences {
         let (status, body) = send_request(fixture.begin_request(Method::GET, path)).await;
         let is_read_by_lucid = *path == format!("/api/v0/txs/{id}/utxos");
@@ -83,7 +83,7 @@ async fn outputs_as_of_a_named_block_need_no_evidence() {
     fixture.include_transactions(&[&parent]);
     fixture.include_transactions(&[&child]);
     fixture.confirm_blocks(1);
-    fixture.set_problems([surge_protocol::Problem::NoMajorityEvidence]);
+    fixture.set_problems([surge_core::Problem::NoMajorityEvidence]);
     let path = format!(
         "/v1/addresses/{}/utxos?order=desc",
         fixture.network.wallet_address
@@ -112,6 +112,6 @@ async fn a_pending_output_is_not_called_unspent_without_evidence() {
     fixture.admit_transaction(&payment).await;
     let path = format!("/pending/api/v0/txs/{}/utxos", payment.id());
     assert_eq!(fixture.get_status_code(&path).await, 200);
-    fixture.set_problems([surge_protocol::Problem::NoMajorityEvidence]);
+    fixture.set_problems([surge_core::Problem::NoMajorityEvidence]);
     assert_eq!(fixture.get_status_code(&path).await, 503);
 }

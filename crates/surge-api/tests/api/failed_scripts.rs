@@ -1,5 +1,6 @@
 //! A transaction whose script failed never reads as a success.
 
+use surge_core::{BlockData, testing::create_snapshot_import};
 use surge_crypto::codec;
 use surge_ledger::{
     Address, Credential, Datum, ExUnits, Language, Output, RedeemerPointer, RedeemerTag, Script,
@@ -7,7 +8,6 @@ use surge_ledger::{
     hash_write_set,
 };
 use surge_plutus::Expression;
-use surge_protocol::{BlockData, testing::create_snapshot_import};
 use surge_storage::BlockRecord;
 
 use super::events::EventReader;
@@ -401,7 +401,7 @@ async fn a_payment_stays_confirmed_after_the_deletion_of_a_body_that_an_earlier_
 
     prune_all_objects(&mut fixture).await;
     let reader = fixture.database.read().unwrap();
-    let key = surge_protocol::ObjectKey::Body(reader.get_block(1).unwrap().unwrap().block.hash);
+    let key = surge_core::ObjectKey::Body(reader.get_block(1).unwrap().unwrap().block.hash);
     assert!(reader.get_object(&key).unwrap().is_none());
     assert_eq!(fixture.get_json(&path).await["status"], "confirmed");
 }

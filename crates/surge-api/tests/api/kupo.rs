@@ -1,8 +1,8 @@
 //! Kupo's routes.
 
+use surge_core::Problem;
 use surge_crypto::Hash32;
 use surge_ledger::{Datum, Output};
-use surge_protocol::Problem;
 
 use super::*;
 

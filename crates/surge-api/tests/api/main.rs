@@ -37,11 +37,10 @@ use serde_json::{Value, json};
 use surge_api::{ApiConfig, ApiState, Submission, serve};
 use surge_consensus::testing::{BlockContent, TestNetwork};
 use surge_consensus::{AppliedBlock, ChainRule, Timestamp};
+use surge_core::{Admission, AdmissionStatus, BranchView, ChainView, Expiry, Object, Record};
 use surge_ledger::VerifiedTransaction;
-use surge_protocol::mempool::PendingChange;
-use surge_protocol::{
-    Admission, AdmissionStatus, BranchView, ChainView, Expiry, Notification, Object, Record,
-};
+use surge_mempool::PendingChange;
+use surge_protocol::Notification;
 use surge_storage::Database;
 use tokio::{
     net::TcpListener,
@@ -134,10 +133,10 @@ impl Fixture {
         Self::start_in_directory(self.network, ApiConfig::default(), self._directory).await
     }
 
-    fn set_problems(&self, problems: impl IntoIterator<Item = surge_protocol::Problem>) {
-        self.notify(Notification::ReadinessChanged(
-            surge_protocol::Readiness::new(problems),
-        ));
+    fn set_problems(&self, problems: impl IntoIterator<Item = surge_core::Problem>) {
+        self.notify(Notification::ReadinessChanged(surge_core::Readiness::new(
+            problems,
+        )));
     }
 
     fn notify(&self, notification: Notification) {

@@ -1,6 +1,6 @@
 //! Requests with the headers that a browser sends for a page of another site.
 
-use surge_protocol::Problem;
+use surge_core::Problem;
 
 use super::*;
 

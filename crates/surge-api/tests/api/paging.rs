@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use itertools::Itertools;
+use surge_core::{BlockData, Problem, testing::create_snapshot_import};
 use surge_ledger::{Address, AssetId, Credential, Output, OutputKey, OutputReference};
-use surge_protocol::{BlockData, Problem, testing::create_snapshot_import};
 
 use super::*;
 

@@ -71,7 +71,7 @@ async fn a_node_that_is_not_synced_closes_and_refuses_subscriptions() {
         fixture.set_problems([]);
         let mut reader = subscribe(&fixture, &filter).await;
         reader.expect_events(&[("baseline", 0)]).await;
-        fixture.set_problems([surge_protocol::Problem::EventLoopStalled]);
+        fixture.set_problems([surge_core::Problem::EventLoopStalled]);
         assert_eq!(reader.read_event().await["type"], "closed");
         let path = format!("/v1/feed/pending?addresses={address}");
         assert_eq!(fixture.get_status_code(&path).await, 503);

@@ -3,8 +3,8 @@
 use surge_consensus::{
     Checkpoint, CheckpointCertificate, CheckpointLink, EbData, ManifestEntry, VoteSubject,
 };
+use surge_core::{BlockData, testing::create_snapshot_import};
 use surge_ledger::ProtocolVersion;
-use surge_protocol::{BlockData, testing::create_snapshot_import};
 use surge_verifier::{Confirmation, ProofDocument, ProofError, TrustAnchor};
 
 use super::*;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surge_protocol::{BlockData, testing::create_snapshot_import};
+use surge_core::{BlockData, testing::create_snapshot_import};
 
 use super::feed::connect_feed;
 use super::*;

@@ -147,7 +147,7 @@ async fn unsynced_node_and_unreadable_store_answer_503() {
         format!("/api/v0/txs/{}", "00".repeat(32)),
         format!("/api/v0/addresses/{}/utxos", fixture.network.wallet_address),
     ];
-    fixture.set_problems([surge_protocol::Problem::CatchingUp]);
+    fixture.set_problems([surge_core::Problem::CatchingUp]);
     assert_eq!(
         send_request(fixture.begin_submission(fixture.network.create_payment(0).bytes()))
             .await
@@ -155,7 +155,7 @@ async fn unsynced_node_and_unreadable_store_answer_503() {
         503
     );
     for is_synced in [false, true] {
-        fixture.set_problems((!is_synced).then_some(surge_protocol::Problem::CatchingUp));
+        fixture.set_problems((!is_synced).then_some(surge_core::Problem::CatchingUp));
         for path in &paths {
             assert_eq!(fixture.get_status_code(path).await, 503, "{path}");
         }

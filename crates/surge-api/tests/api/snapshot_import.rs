@@ -1,6 +1,6 @@
 //! Answers while the node lacks the transactions of the blocks that it skipped.
 
-use surge_protocol::{BlockData, testing::create_snapshot_import};
+use surge_core::{BlockData, testing::create_snapshot_import};
 
 use super::*;
 

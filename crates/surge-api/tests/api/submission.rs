@@ -1,4 +1,4 @@
-use surge_protocol::SubmitError;
+use surge_core::SubmitError;
 
 use super::*;
 
@@ -15,10 +15,7 @@ async fn refusals_have_their_status_codes() {
     let cases = [
         (SubmitError::Overloaded { retry_after }, 425),
         (SubmitError::Conflict("spent".into()), 400),
-        (
-            SubmitError::Unavailable(surge_protocol::Problem::DiskFull),
-            503,
-        ),
+        (SubmitError::Unavailable(surge_core::Problem::DiskFull), 503),
     ];
     for (error, expected) in cases {
         let response = tokio::spawn(send_request(fixture.begin_submission(payment.bytes())));
@@ -104,8 +101,8 @@ async fn overload_is_reported_only_with_evidence_of_the_majority() {
     let mut fixture = Fixture::start().await;
     let payment = fixture.network.create_payment(0);
     for (problem, expected) in [
-        (surge_protocol::Problem::Lagging, 425),
-        (surge_protocol::Problem::NoMajorityEvidence, 503),
+        (surge_core::Problem::Lagging, 425),
+        (surge_core::Problem::NoMajorityEvidence, 503),
     ] {
         fixture.set_problems([problem]);
         let response = tokio::spawn(send_request(fixture.begin_submission(payment.bytes())));
@@ -134,7 +131,7 @@ async fn fee_floor_refuses_an_unknown_transaction_before_its_signature_is_verifi
 
     let parameters = fixture.network.config.initial_parameters.clone();
     fixture.notify(Notification::FeeFloorChanged(
-        surge_protocol::mempool::FeeFloor::above_minimum(parameters),
+        surge_mempool::FeeFloor::above_minimum(parameters),
     ));
     assert_eq!(send_request(fixture.begin_submission(&forged)).await.0, 425);
     assert!(fixture.submissions.is_empty());
@@ -159,8 +156,8 @@ async fn the_submit_api_answers_202() {
 async fn an_sdk_learns_the_price_in_an_overload() {
     let mut fixture = Fixture::start().await;
     fixture.metrics.set_protocol_metrics(vec![
-        surge_protocol::Metric::new("mempool_fee_per_byte", "", 1_044),
-        surge_protocol::Metric::new("mempool_surplus_per_byte", "", 1_000),
+        surge_core::Metric::new("mempool_fee_per_byte", "", 1_044),
+        surge_core::Metric::new("mempool_surplus_per_byte", "", 1_000),
     ]);
     let payment = fixture.network.create_payment(0);
     let ledger = &fixture.network.genesis.parameters.ledger;

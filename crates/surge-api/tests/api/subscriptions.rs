@@ -1,7 +1,7 @@
 //! The WebSocket of subscriptions.
 
+use surge_core::Problem;
 use surge_ledger::{Address, Credential, Output};
-use surge_protocol::Problem;
 use tokio_tungstenite::tungstenite;
 
 use super::ogmios::Socket;

@@ -9,7 +9,7 @@ async fn void_body_confirms_only_the_transactions_of_its_applied_commit() {
     let [endorsed_id, carried_id] = [endorsed.id(), carried.id()];
     fixture.commit_transactions(&[endorsed], &[carried.clone(), carried]);
     assert!(fixture.view.tip().is_void());
-    let record = surge_protocol::ConfirmedBlock::from(fixture.view.tip().as_ref());
+    let record = surge_core::ConfirmedBlock::from(fixture.view.tip().as_ref());
     assert_eq!(record.iter_eb_hashes().count(), 1);
     fixture.include_transactions(&[]);
     for (block_count, expected_status) in [(0, "included"), (3, "confirmed")] {

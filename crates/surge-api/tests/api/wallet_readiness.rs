@@ -30,7 +30,7 @@ async fn a_node_serves_wallets_only_with_its_whole_history() {
         assert_eq!(fixture.get_status_code("/ready").await, 200);
         assert_eq!(fixture.get_status_code(PATH).await, expected);
     }
-    fixture.set_problems([surge_protocol::Problem::EventLoopStalled]);
+    fixture.set_problems([surge_core::Problem::EventLoopStalled]);
     assert_eq!(fixture.get_status_code(PATH).await, 503);
 }
 

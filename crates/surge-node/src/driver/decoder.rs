@@ -14,8 +14,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use surge_core::{PeerId, Priority};
 use surge_crypto::codec::{self, DecodeError};
-use surge_protocol::{Message, PeerId, Priority};
+use surge_protocol::Message;
 
 /// Flow control counts encoded bytes, and a bundle can expand to 16 kB. So the decoder leads the event
 /// loop by at most this many batches of this many messages.

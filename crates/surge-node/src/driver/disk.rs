@@ -9,7 +9,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use surge_protocol::{Event, Record, WriteTicket, finality::SigningRecord, get_sync_interval};
+use surge_core::{Record, WriteTicket, get_sync_interval};
+use surge_protocol::{Event, finality::SigningRecord};
 use surge_storage::{Database, StorageError};
 
 use crate::{SigningRecordFile, metrics::Metrics};
@@ -200,7 +201,7 @@ impl<'a> DiskWriter<'a> {
         }
         self.is_space_low = is_low;
         (self.deliver_event)(Event::HostProblem {
-            problem: surge_protocol::Problem::DiskFull,
+            problem: surge_core::Problem::DiskFull,
             is_present: is_low,
         });
         if is_low {

@@ -11,10 +11,12 @@ use std::{
 };
 
 use surge_api::{ApiState, Submission};
+use surge_core::{
+    MAX_MESSAGE_BYTES, PeerId, Priority, Problem, Record, SubmissionId, SubmitError, TICK_INTERVAL,
+};
 use surge_crypto::codec;
 use surge_protocol::{
-    Event, InputQueue, Job, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority,
-    Problem, Record, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, chain::ChainMessage,
+    Event, InputQueue, Job, Message, Notification, Output, StateMachine, chain::ChainMessage,
     clock::ClockMessage, compute_tick_pause, finality::SigningRecord,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};

@@ -38,7 +38,8 @@ use std::{
 use parking_lot::Mutex;
 use surge_api::{ApiConfig, ApiState};
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
-use surge_protocol::{Event, Node, ProtocolLimits, StateMachine, votes::VoteCache};
+use surge_core::ProtocolLimits;
+use surge_protocol::{Event, Node, StateMachine, votes::VoteCache};
 use surge_storage::{Database, StorageError};
 use tokio::{
     net::TcpListener,

@@ -5,7 +5,7 @@ mod tests;
 
 use std::collections::VecDeque;
 
-use surge_protocol::{Object, Record, WriteTicket};
+use surge_core::{Object, Record, WriteTicket};
 
 /// About half a minute of a surge.
 const MAX_PENDING_BYTES: usize = 32 << 20;

@@ -6,8 +6,9 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use surge_api::ApiConfig;
 use surge_consensus::{ChainConfig, NodeKeys};
+use surge_core::Problem;
 use surge_crypto::{ed25519, kes};
-use surge_protocol::{Event, Problem};
+use surge_protocol::Event;
 use tokio::{signal::unix::Signal, sync::watch, task::block_in_place};
 
 use super::{Shared, settings::Resolver};

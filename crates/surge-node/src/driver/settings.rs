@@ -5,7 +5,8 @@ use std::{
     net::{SocketAddr, ToSocketAddrs},
 };
 
-use surge_protocol::{ChainPoint, NodeSettings, peers::ConfiguredAddresses};
+use surge_core::{ChainPoint, NodeSettings};
+use surge_protocol::peers::ConfiguredAddresses;
 
 use crate::{NodeConfig, NodeError, PeerConfig, config::convert_to_bytes_per_s};
 

@@ -16,16 +16,17 @@ use std::{
 };
 
 use bytes::Bytes;
+use surge_core::WriteTicket;
 use surge_crypto::Hash32;
 use surge_ledger::Slot;
-use surge_protocol::{Event, WriteTicket};
+use surge_protocol::Event;
 
 use super::Shared;
 
 const PAGE_BYTES: usize = 4_096;
 const RING_BYTES: usize = 64 * PAGE_BYTES;
 
-/// A [`Record::Signed`](surge_protocol::Record::Signed) and the ticket of its write.
+/// A [`Record::Signed`](surge_core::Record::Signed) and the ticket of its write.
 pub struct SignedMessage {
     pub ticket: WriteTicket,
     pub slot: Slot,

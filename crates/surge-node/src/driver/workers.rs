@@ -10,8 +10,9 @@ use std::{
 };
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use surge_core::{JobPriority, WorkerPool};
 use surge_ledger::parallel;
-use surge_protocol::{Event, Job, JobContext, JobPriority, WorkerPool};
+use surge_protocol::{Event, Job, JobContext};
 
 use super::{Input, Shared, name_thread, quota_pacer::QuotaPacer};
 

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionEvent, Event, StreamEvent, Transmit};
-use surge_protocol::{PeerId, PeerInfo, Priority};
+use surge_core::{PeerId, PeerInfo, Priority};
 
 use super::{
     NetworkEvent,

@@ -7,7 +7,7 @@ use std::sync::{
 
 use bytes::{Buf, Bytes, BytesMut};
 use quinn_proto::{Dir, ReadError, StreamId, VarInt, coding::Codec};
-use surge_protocol::{MAX_MESSAGE_BYTES, Priority};
+use surge_core::{MAX_MESSAGE_BYTES, Priority};
 
 /// Bound on a peer's delivered, unprocessed messages. Above it, QUIC flow control stops the peer.
 pub const MAX_UNPROCESSED_BYTES: usize = 512 << 10;

@@ -21,7 +21,7 @@ mod udp;
 use std::net::{IpAddr, SocketAddr};
 
 use bytes::{Bytes, BytesMut};
-use surge_protocol::{PeerId, PeerInfo, Priority};
+use surge_core::{PeerId, PeerInfo, Priority};
 
 pub use emulation::read_optional_json;
 pub use ingress::IngressPermit;

@@ -8,8 +8,8 @@ use quinn_proto::{
     crypto::rustls::{QuicClientConfig, QuicServerConfig},
 };
 use ring::hmac;
+use surge_core::Priority;
 use surge_crypto::{Hash32, ed25519};
-use surge_protocol::Priority;
 
 use super::{congestion::LossTolerantController, tls};
 

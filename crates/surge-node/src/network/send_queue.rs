@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Instant};
 
 use bytes::{Buf, Bytes, BytesMut};
 use quinn_proto::{Dir, StreamId, VarInt, coding::Codec};
-use surge_protocol::Priority;
+use surge_core::Priority;
 
 /// Connections of equal priority alternate after each message, or after this many bytes of one.
 /// A bundle is useful only when it is complete, so it is not interleaved with others.

@@ -12,7 +12,7 @@ use std::{
 
 use mio::{Events, Interest, Poll, Token, Waker};
 use prometheus::IntCounter;
-use surge_protocol::Priority;
+use surge_core::Priority;
 
 use super::{Command, Datagram, NetworkEvent, PeerSocket, Transport, emulation::EmulatedLink};
 use crate::{LinkEmulation, metrics::Metrics};

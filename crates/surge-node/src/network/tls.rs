@@ -18,8 +18,8 @@ use rustls::{
     sign::{CertifiedKey, Signer, SigningKey},
     version::TLS13,
 };
+use surge_core::WireVersion;
 use surge_crypto::{Hash32, ed25519};
-use surge_protocol::WireVersion;
 
 /// The DER encoding of an Ed25519 SubjectPublicKeyInfo, up to the key (RFC 8410).
 const SPKI_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";

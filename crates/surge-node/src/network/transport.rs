@@ -7,8 +7,9 @@ use std::{
 };
 
 use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, Incoming, Transmit};
+use surge_core::PeerId;
 use surge_crypto::{Hash32, ed25519};
-use surge_protocol::{PeerId, peers::get_host};
+use surge_protocol::peers::get_host;
 
 use super::{
     Command, Datagram, NetworkEvent, connection::Connection, quic, rate_limiter::RateLimiter,

@@ -10,9 +10,9 @@ use surge_consensus::{
     AppliedBlock, ChainConfig, EbData, EbHash, EbInput, Genesis, Header, Height, apply_block,
     verify_bundles,
 };
+use surge_core::{AdmissionStatus, Object, ObjectKey, RecoveredState, Store};
 use surge_ledger::{OutputKey, TransactionId};
 use surge_node::{NodeConfig, read_json, read_keys};
-use surge_protocol::{AdmissionStatus, Object, ObjectKey, RecoveredState, Store};
 use surge_storage::{Database, StorageError, restore_backup};
 use tempfile::TempDir;
 
@@ -74,7 +74,7 @@ impl ReleasedNode {
         let mut child = state.confirmed.as_ref().into();
         for height in (0..state.confirmed.height).rev() {
             let parent = database.get_confirmed_block(height).unwrap().unwrap();
-            assert!(parent.is_parent_of(&surge_protocol::ConfirmedBlock::to_link(&child).unwrap()));
+            assert!(parent.is_parent_of(&surge_core::ConfirmedBlock::to_link(&child).unwrap()));
             child = parent;
         }
 

@@ -4,12 +4,10 @@
 use std::mem;
 
 use surge_consensus::{BlockBody, BlockHash, Header, Height, PraosState, adopt_block};
+use surge_core::{JobPriority, Priority, Problem, cost};
 
 use super::{Chain, ChainJobResult, ChainPoint, tree::BlockTree};
-use crate::{
-    Effects, Job, JobPriority, Notification, Priority, Problem, cost, diffusion::Diffusion,
-    endorsement::Endorsement,
-};
+use crate::{Effects, Job, Notification, diffusion::Diffusion, endorsement::Endorsement};
 
 /// Blocks of one fork whose data is fetched ahead of validation.
 pub(super) const MAX_PREFETCH_BLOCK_COUNT: usize = 32;

@@ -3,11 +3,12 @@
 use std::{mem, sync::Arc};
 
 use surge_consensus::{BlockHash, Checkpoint, Header, Height, Timestamp};
+use surge_core::{HistorySource, PeerId, Problem, Record, SnapshotImport};
 use surge_ledger::Slot;
 use tracing::info;
 
 use super::{Chain, ChainPoint, confirmation::Confirmation};
-use crate::{Effects, HistorySource, PeerId, Problem, Record, SnapshotImport};
+use crate::Effects;
 
 /// Which blocks the chain fetches and executes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,10 +3,9 @@
 use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
 use surge_consensus::{AppliedBlock, Checkpoint, Height};
+use surge_core::{ChainView, JobId, JobPriority, Record, SnapshotImport, WriteTicket, cost};
 
-use crate::{
-    ChainView, Effects, Job, JobId, JobPriority, Record, SnapshotImport, WriteTicket, cost,
-};
+use crate::{Effects, Job};
 
 /// Blocks share a group commit up to these totals, which take about as long to index as one block
 /// of a surge.

@@ -3,9 +3,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use surge_consensus::TRANSACTION_FRAMING_BYTES;
+use surge_core::limits::ChainLimits;
 use surge_ledger::MAX_TRANSACTION_BYTES;
-
-use crate::limits::ChainLimits;
 
 const SAMPLE_COUNT: usize = 64;
 /// A problem begins above this many late samples. Pools can release their own blocks late at no cost

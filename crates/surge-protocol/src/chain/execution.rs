@@ -6,11 +6,12 @@ use surge_consensus::{
     AdoptedBlock, Announcement, AnnouncementId, AppliedBlock, ChainConfig, EbInput, Height,
     Timestamp, ValidatedEb, execute_block,
 };
+use surge_core::{JobPriority, Priority, Record, RecoveredState, cost};
 use surge_ledger::PoolId;
 
 use super::{Chain, ChainEvent, ChainJobResult, adoption::Candidate};
 use crate::{
-    Effects, Job, JobPriority, Priority, Record, RecoveredState, cost,
+    Effects, Job,
     diffusion::{Diffusion, EbDemand, EbStatus},
     endorsement::Endorsement,
 };

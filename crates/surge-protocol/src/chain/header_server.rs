@@ -3,11 +3,10 @@
 use std::{collections::BTreeMap, mem};
 
 use surge_consensus::{BlockHash, Header, Height, Timestamp};
+use surge_core::{ChainView, JobPriority, PeerId, TokenBucket, cost};
 
 use super::{ChainJobResult, MAX_HEADER_BATCH_COUNT, tree::BlockTree};
-use crate::{
-    ChainView, Effects, Job, JobPriority, PeerId, cost, peers::PeerClass, token_bucket::TokenBucket,
-};
+use crate::{Effects, Job, peers::PeerClass};
 
 const BURST_HEADER_COUNT: u64 = 320;
 /// Peers with stake share this many further allowances, so that one peer can supply hours of headers

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, mem, slice, sync::Arc};
 
 use surge_consensus::{BlockHash, ChainConfig, Header, HeaderError, Height};
+use surge_core::{ChainView, PeerId, Priority, limits::sync::REQUEST_INTERVAL};
 use surge_ledger::{PoolId, Slot};
 
 use super::{
@@ -10,8 +11,7 @@ use super::{
     peer_chain::PeerChain,
     tree::{BlockTree, InsertError},
 };
-use crate::limits::sync::REQUEST_INTERVAL;
-use crate::{ChainView, Effects, PeerId, Priority};
+use crate::Effects;
 
 /// Two headers prove equivocation. Further ones are accepted only if a peer adopts or extends them.
 pub(super) const MAX_FLOODED_HEADERS_PER_ELECTION: usize = 2;

@@ -2,8 +2,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{BlockHash, Header, Height};
-
-use crate::ChainPoint;
+use surge_core::ChainPoint;
 
 /// Upper bound on the headers in one [`ChainMessage::Headers`]. The state machine verifies them
 /// on its own thread, so a batch must take well under a tick.
@@ -41,4 +40,4 @@ pub enum ChainMessage {
     GenesisRefuted,
 }
 
-impl crate::VersionedMessage for ChainMessage {}
+impl surge_core::VersionedMessage for ChainMessage {}

@@ -1,7 +1,8 @@
 //! The counters and gauges of [`Chain`].
 
+use surge_core::{Metric, list_metrics};
+
 use super::Chain;
-use crate::{Metric, metric::list_metrics};
 
 impl Chain {
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {

@@ -35,13 +35,15 @@ use tracing::{error, warn};
 
 pub use self::message::{ChainMessage, MAX_HEADER_BATCH_COUNT};
 pub(crate) use self::{catch_up::ReplayMode, required_history::RequiredBlock};
+use surge_core::{ChainPoint, ChainView, JobId, PeerId, Priority, RecoveredState};
+
 use self::{
     confirmation::Confirmation, delays::BlockDelayMonitor, execution::Execution,
     header_server::HeaderServer, header_sync::HeaderSync, required_history::RequiredHistory,
     tree::BlockTree, view_retention::RetainedTip,
 };
 use crate::{
-    ChainPoint, ChainView, Effects, JobId, PeerId, Priority, RecoveredState,
+    Effects,
     diffusion::{Demand, Diffusion},
     endorsement::Endorsement,
     peers::PeerClass,

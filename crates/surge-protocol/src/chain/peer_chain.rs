@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use surge_consensus::{Header, Height, Timestamp};
+use surge_core::{ChainView, limits::ChainLimits};
 use surge_ledger::{PoolId, Slot};
 
 use super::{
     ChainMessage, ChainPoint, MAX_HEADER_BATCH_COUNT,
     header_sync::MAX_FLOODED_HEADERS_PER_ELECTION, tree::BlockTree,
 };
-use crate::{ChainView, limits::ChainLimits};
 
 /// How far headers are fetched beyond the selected tip, or beyond a near justified block.
 const MAX_LOOKAHEAD_HEIGHT: Height = 1_024;

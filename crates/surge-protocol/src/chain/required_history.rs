@@ -7,9 +7,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use surge_consensus::{BlockHash, ChainConfig, Header, Height, Timestamp};
+use surge_core::{ChainPoint, HistorySource, PeerId, Priority, Problem};
 
 use super::{ChainMessage, MAX_HEADER_BATCH_COUNT, tree::BlockTree};
-use crate::{ChainPoint, Effects, HistorySource, PeerId, Priority, Problem};
+use crate::Effects;
 
 /// Without a useful response for this long, the next peer is asked too.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);

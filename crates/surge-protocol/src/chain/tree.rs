@@ -14,9 +14,8 @@ use surge_consensus::{
     AdoptedBlock, Anchor, AppliedBlock, BlockHash, ChainConfig, Header, HeaderError, Height,
     PraosState, TieRank, Timing, break_tie,
 };
+use surge_core::ChainView;
 use surge_ledger::Slot;
-
-use crate::ChainView;
 
 /// Number of invalid block hashes that are remembered. A forgotten one is validated again.
 const MAX_INVALID_HASH_COUNT: usize = 1024;

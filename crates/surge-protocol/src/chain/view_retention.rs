@@ -6,9 +6,10 @@
 //! the claimed tip and the parent of a forged block never depend on this.
 
 use surge_consensus::{AppliedBlock, BlockHash, Timestamp};
+use surge_core::ChainView;
 
 use super::Chain;
-use crate::{ChainView, Effects};
+use crate::Effects;
 
 /// The replaced tip on which the view has stayed.
 #[derive(Clone, Copy, Debug)]

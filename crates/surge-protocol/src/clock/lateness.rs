@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use surge_consensus::Timestamp;
+use surge_core::PeerId;
 use surge_ledger::Coin;
 
 use super::{Clock, MAX_OFFSET_US, has_majority, subtract_times};
-use crate::{PeerId, peers::PeerWeight};
+use crate::peers::PeerWeight;
 
 /// A lower bound on the offset of the voters' clocks: they sign for no round before it begins.
 #[derive(Debug, Default)]

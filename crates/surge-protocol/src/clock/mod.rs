@@ -13,13 +13,11 @@ use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::Timestamp;
+use surge_core::{PeerId, Priority, Problem, TokenBucket, VersionedMessage};
 use surge_ledger::Coin;
 
 use self::lateness::CertifiedOffset;
-use crate::{
-    Effects, Notification, Output, PeerId, Priority, Problem, VersionedMessage, peers::PeerWeight,
-    token_bucket::TokenBucket,
-};
+use crate::{Effects, Notification, Output, peers::PeerWeight};
 
 /// Clocks that differ by more cannot agree on whether an announcement was on time.
 const MAX_OFFSET_US: i128 = 1_000_000;

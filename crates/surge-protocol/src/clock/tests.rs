@@ -1,7 +1,8 @@
 use surge_consensus::{ChainRule, testing::TestNetwork};
+use surge_core::TICK_INTERVAL;
 
 use super::*;
-use crate::{TICK_INTERVAL, testing::create_effects};
+use crate::testing::create_effects;
 
 const OWN_STAKE: Coin = 30;
 const HOUR_MS: i64 = 3_600_000;

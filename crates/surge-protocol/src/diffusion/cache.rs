@@ -12,10 +12,11 @@ use foldhash::{HashMap, HashSet};
 use surge_consensus::{
     Bundle, BundleHash, ChainConfig, Manifest, ManifestEntry, Timestamp, VerifiedBundle,
 };
+use surge_core::MAX_CLOCK_SKEW;
 use surge_ledger::TransactionId;
 
 use super::{
-    MAX_CLOCK_SKEW, SERVICE_RETENTION, ShortId,
+    SERVICE_RETENTION, ShortId,
     origins::{Origins, compute_charge},
 };
 use crate::Effects;

@@ -8,11 +8,12 @@ use std::{collections::VecDeque, mem, sync::Arc};
 use bytes::Bytes;
 use surge_codec::{Dictionary, Retention, StringKind, Update, visit_reusable_strings};
 use surge_consensus::{AppliedBlock, BlockHash, ChainConfig, Height};
+use surge_core::{ChainView, JobPriority, cost};
 use surge_crypto::Hash32;
 use surge_ledger::{LedgerDiff, LedgerState, Output, Slot, TransactionId, get_height};
 
 use super::{DiffusionJobResult, EbStatus, downloader::Downloader};
-use crate::{ChainView, Effects, Job, JobContext, JobPriority, cost};
+use crate::{Effects, Job, JobContext};
 
 /// An update copies the dictionary, so it takes this many blocks at once. Origins share a string
 /// from the second update on, so this is also how far the chain of a receiver may lag.

@@ -3,11 +3,12 @@
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode, bytes::ByteVec};
 use surge_consensus::{AbridgedBundle, Bitmap, Bundle, BundleHash};
+use surge_core::{ObjectKey, Priority, WireVersion};
 use surge_crypto::Hash32;
 use surge_ledger::WriteSetForm;
 
 use super::{BodyOutline, BundleOffer, OriginHint, SegmentKey, ShortId, SnapshotMessage};
-use crate::{ObjectKey, Priority, WireVersion, requests::ClockReading};
+use crate::requests::ClockReading;
 
 /// A message about bundles, bodies or manifests.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
@@ -136,7 +137,7 @@ pub struct SubscriptionChange {
     pub is_paused: Option<bool>,
 }
 
-impl crate::VersionedMessage for DiffusionMessage {
+impl surge_core::VersionedMessage for DiffusionMessage {
     fn get_min_version(&self) -> WireVersion {
         match self {
             Self::Bundle(bundle)

@@ -1,7 +1,8 @@
 //! The counters and gauges of [`Diffusion`].
 
+use surge_core::{Metric, list_metrics};
+
 use super::Diffusion;
-use crate::{Metric, metric::list_metrics};
 
 #[derive(Debug, Default)]
 pub(super) struct Counters {

@@ -3,9 +3,10 @@
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use surge_consensus::Timestamp;
+use surge_core::{JobPriority, ObjectKey};
 
 use super::{Diffusion, downloader::create_disk_check_job};
-use crate::{Effects, JobPriority, ObjectKey};
+use crate::Effects;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 

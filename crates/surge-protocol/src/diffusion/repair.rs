@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 
 use minicbor::bytes::ByteVec;
 use surge_consensus::{AbridgedBundle, Bitmap, Timestamp};
+use surge_core::{PeerId, Priority};
 
 use super::{Diffusion, DiffusionMessage, ShortId, StringRequest};
+use crate::Effects;
 use crate::requests::{MAX_PENDING_REQUESTS, PeerIndex, Request, RequestKey};
-use crate::{Effects, PeerId, Priority};
 
 /// The usual size of a shared string, by which requests for them are paced.
 const TYPICAL_STRING_BYTES: u64 = 34;

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use surge_consensus::Timestamp;
+use surge_core::{ObjectKey, PeerId, Priority};
 use surge_ledger::WriteSetForm;
 
 use super::{
     Diffusion, DiffusionJobResult, DiffusionMessage, chunks::OutlineContext, server::PeerRequest,
 };
 use crate::requests::{PACKET_OVERHEAD_BYTES, PeerSet, RequestKey};
-use crate::{Effects, Message, ObjectKey, PeerId, Priority};
+use crate::{Effects, Message};
 
 /// Most that a message without data costs the request budget, so that a large one cannot stall requests.
 const MAX_CONTROL_CHARGE_BYTES: u64 = 1_500;

@@ -3,14 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{Bundle, BundleError, BundleHash, Timestamp, VerifiedBundle};
+use surge_core::{JobId, MAX_CLOCK_SKEW, PeerId, Priority};
 
 use super::{BundleOffer, Diffusion, DiffusionEvent, OriginHint, ShortId};
 use crate::requests::{PeerIndex, PeerSet, RequestKey};
-use crate::{Effects, Job, JobId, PeerId, Priority};
-
-/// Tolerated clock skew of an origin. A bundle from further in the future is dropped even if an EB
-/// references it, because its slot determines how long the store keeps it.
-pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
+use crate::{Effects, Job};
 
 /// An older bundle of a paced origin is relayed only if an EB references it. It would otherwise take
 /// that origin's share of the spare link at every node until it expires.

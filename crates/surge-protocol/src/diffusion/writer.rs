@@ -1,8 +1,9 @@
 //! Batches the objects that diffusion stores.
 
+use surge_core::{Object, Record, WriteTicket};
 use surge_ledger::Slot;
 
-use crate::{Effects, Object, Record, WriteTicket};
+use crate::Effects;
 
 #[derive(Debug, Default)]
 pub(super) struct ObjectWriter {

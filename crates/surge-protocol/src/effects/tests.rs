@@ -1,7 +1,8 @@
 use surge_consensus::{ChainRule, testing::TestNetwork};
+use surge_core::JobPriority;
 
 use super::*;
-use crate::{JobPriority, testing::create_effects};
+use crate::testing::create_effects;
 
 #[test]
 fn only_running_time_counts_toward_a_stall() {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use surge_consensus::{ChainRule, Timestamp};
+use surge_core::{BranchView, ChainView};
 
 use super::{
     Endorsement, EndorsementEvent,
@@ -10,7 +11,7 @@ use super::{
     graph::{MissingAncestor, Validation},
     validation::update_conflict,
 };
-use crate::{BranchView, ChainView, Effects};
+use crate::Effects;
 
 impl Endorsement {
     pub fn set_chain(&mut self, effects: &mut Effects, view: Arc<ChainView>) {

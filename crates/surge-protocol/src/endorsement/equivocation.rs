@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use surge_consensus::{AnnouncementId, Header, Timestamp};
+use surge_core::{PeerId, Priority};
 use surge_ledger::{PoolId, Slot};
 
-use crate::{Effects, Message, PeerId, Priority};
+use crate::{Effects, Message};
 
 /// Two announcements prove equivocation, so no more are relayed for one election and index.
 const MAX_ANNOUNCEMENTS_PER_INDEX: usize = 2;

@@ -5,13 +5,14 @@ use std::{collections::VecDeque, time::Duration};
 use minicbor::{CborLen, Decode, Encode};
 use rand::seq::IteratorRandom;
 use surge_consensus::{Anchor, AnnouncementId, FollowUp, Header, Timestamp};
+use surge_core::{PeerId, PeerInfo, Priority, TokenBucket};
 
 use super::{
     Endorsement,
     graph::PendingEb,
     probe::{Probe, create_probe_allowance},
 };
-use crate::{Effects, PeerId, PeerInfo, Priority, token_bucket::TokenBucket};
+use crate::Effects;
 
 /// Upper bound on the follow-ups that answer one [`EndorsementMessage::GetAncestry`].
 const MAX_ANCESTRY_COUNT: usize = 8;
@@ -35,7 +36,7 @@ pub enum EndorsementMessage {
     ProbeReply(#[n(0)] u64),
 }
 
-impl crate::VersionedMessage for EndorsementMessage {}
+impl surge_core::VersionedMessage for EndorsementMessage {}
 
 #[derive(Debug)]
 pub(super) struct PeerState {

@@ -7,6 +7,7 @@ use surge_consensus::{
     CommittedEb, EbData, FollowUp, Header, Manifest, Timestamp, Timing, ValidatedEb,
     check_eb_order,
 };
+use surge_core::{ChainView, JobId, PeerId, WriteTicket, limits::EndorsementLimits};
 use surge_ledger::{Coin, Slot};
 
 use super::{
@@ -15,7 +16,6 @@ use super::{
     voting::VoteState,
     wait::{EquivocationWait, WaitRule},
 };
-use crate::{ChainView, JobId, PeerId, WriteTicket, limits::EndorsementLimits};
 
 /// Progress of an EB's validation.
 #[derive(Debug)]

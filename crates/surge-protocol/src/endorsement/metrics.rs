@@ -1,7 +1,8 @@
 //! The counters and gauges of [`Endorsement`].
 
+use surge_core::{Metric, list_metrics};
+
 use super::Endorsement;
-use crate::{Metric, metric::list_metrics};
 
 impl Endorsement {
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {

@@ -46,10 +46,11 @@ use self::{
     voting::Abstention,
 };
 pub use self::{gossip::EndorsementMessage, validation::EndorsementJobResult};
+use surge_core::{BranchView, ChainView, PeerId, limits::EndorsementLimits};
+
 use crate::{
-    BranchView, ChainView, Effects, Message, Notification, PeerId,
+    Effects, Message, Notification,
     diffusion::{Diffusion, EbDemand},
-    limits::EndorsementLimits,
     votes::Flood,
 };
 

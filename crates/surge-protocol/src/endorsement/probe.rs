@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use surge_consensus::Timestamp;
+use surge_core::{PeerId, Priority, TokenBucket};
 
 use super::{
     Endorsement, EndorsementMessage,
@@ -11,7 +12,7 @@ use super::{
     voting::VoteState,
     wait::{EquivocationWait, RoundTrip},
 };
-use crate::{Effects, PeerId, Priority, token_bucket::TokenBucket};
+use crate::Effects;
 
 /// After this long without a reply, a further peer gets a probe.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);

@@ -1,10 +1,11 @@
 //! Verifies the certificate that an announcement attaches to claim reuse credit.
 
 use surge_consensus::{AnnouncementId, VoteSubject};
+use surge_core::{JobPriority, cost};
 use surge_ledger::Coin;
 
 use super::{Endorsement, EndorsementJobResult, graph::PendingEb};
-use crate::{Effects, Job, JobPriority, cost};
+use crate::{Effects, Job};
 
 impl Endorsement {
     /// Spawns the verification, unless the replaced EB is unknown or already has a certificate.

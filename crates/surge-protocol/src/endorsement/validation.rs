@@ -6,6 +6,7 @@ use surge_consensus::{
     Announcement, AnnouncementId, ChainRule, EbData, EbError, EbWriteSet, Header, ValidatedEb,
     validate_endorser_block,
 };
+use surge_core::{ChainView, JobId, JobPriority, Priority, cost};
 use surge_ledger::{Coin, LedgerState};
 
 use super::{
@@ -15,7 +16,7 @@ use super::{
     voting::{Abstention, VoteState, check_content},
 };
 use crate::{
-    ChainView, Effects, Job, JobId, JobPriority, Notification, Priority, cost,
+    Effects, Job, Notification,
     diffusion::{Diffusion, EbDemand, EbStatus},
 };
 

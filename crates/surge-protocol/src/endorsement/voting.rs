@@ -6,12 +6,13 @@ mod tests;
 use std::time::Duration;
 
 use surge_consensus::{AnnouncementId, EbData, Header, Timestamp, Timing};
+use surge_core::ChainView;
 
 use super::{
     Endorsement, EndorsementEvent,
     graph::{PendingEb, Validation},
 };
-use crate::{ChainView, Effects};
+use crate::Effects;
 
 /// Whether the node has voted for an announcement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

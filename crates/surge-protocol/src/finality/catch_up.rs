@@ -7,10 +7,10 @@ use std::ops::Range;
 
 use rand::seq::IteratorRandom;
 use surge_consensus::{CheckpointCertificate, Height, Timestamp};
+use surge_core::{ChainView, PeerId, Priority, limits::sync::REQUEST_INTERVAL};
 
 use super::{FinalityMessage, get_max_snapshot_index};
-use crate::limits::sync::REQUEST_INTERVAL;
-use crate::{ChainView, Effects, PeerId, Priority};
+use crate::Effects;
 
 #[derive(Debug, Default)]
 pub(super) struct CatchUp {

@@ -3,10 +3,10 @@
 use std::{collections::BTreeSet, iter};
 
 use surge_consensus::{BlockHash, Checkpoint, CheckpointCertificate, CheckpointLink, Height};
+use surge_core::{ChainView, RecoveredState};
 use surge_ledger::PoolId;
 
 use super::get_committee;
-use crate::{ChainView, RecoveredState};
 
 #[derive(Debug)]
 pub(super) struct DepartureDetector {

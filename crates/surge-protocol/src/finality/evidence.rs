@@ -6,9 +6,10 @@ use surge_consensus::{
     AppliedBlock, Bitmap, ChainConfig, Checkpoint, CheckpointLink, Committee, PoolKeys, Round,
     Timestamp, VoteSubject,
 };
+use surge_core::ChainView;
 use surge_ledger::{Coin, PoolId};
 
-use crate::{ChainView, Effects, votes::VotePool};
+use crate::{Effects, votes::VotePool};
 
 /// Lets the next committee vouch for the target of each round, including pools that have no seat
 /// yet or whose votes a certificate omits.

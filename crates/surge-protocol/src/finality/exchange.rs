@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use surge_consensus::{CertificateError, CheckpointCertificate, CheckpointLink, Height, Timestamp};
+use surge_core::{ChainView, JobPriority, PeerId, Priority, cost, limits::sync::REQUEST_INTERVAL};
 use surge_crypto::codec;
 
 use super::{
@@ -11,8 +12,7 @@ use super::{
     get_committee, get_max_snapshot_index,
     history_filter::is_in_view,
 };
-use crate::limits::sync::REQUEST_INTERVAL;
-use crate::{ChainView, Effects, Job, JobPriority, PeerId, Priority, cost};
+use crate::{Effects, Job};
 
 /// A node that catches up fetches an older proof once it has this many unconfirmed blocks. Their
 /// effects stay in memory, and the newest finalized block may be two epochs ahead.

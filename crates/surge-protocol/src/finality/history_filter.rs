@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 
 use surge_consensus::{Checkpoint, CheckpointLink};
+use surge_core::ChainView;
 
 use super::Finality;
-use crate::{ChainView, chain::Chain};
+use crate::chain::Chain;
 
 impl Finality {
     /// Finds which blocks of the waiting certificates are linked to the required ones.

@@ -29,4 +29,4 @@ pub enum FinalityMessage {
     Nomination(#[n(0)] Box<CheckpointCertificate>),
 }
 
-impl crate::VersionedMessage for FinalityMessage {}
+impl surge_core::VersionedMessage for FinalityMessage {}

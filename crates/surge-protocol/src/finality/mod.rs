@@ -28,7 +28,6 @@ use surge_consensus::{
 use surge_crypto::Hash32;
 use surge_ledger::{PoolId, Slot};
 
-pub use era::EraError;
 pub use exchange::FinalityJobResult;
 pub use message::FinalityMessage;
 pub use reversal::Reversal;
@@ -36,16 +35,16 @@ pub use signing_record::SigningRecord;
 
 use crate::chain::Checkpoints;
 use crate::votes::VotePool;
-use crate::{
-    ChainView, Effects, Metric, Output, PeerId, Problem, Record, RecoveredState, WriteTicket,
-    metric::list_metrics,
-};
+use crate::{Effects, Output};
 use catch_up::CatchUp;
 use departures::DepartureDetector;
 use era::InstalledRestart;
 use exchange::Peer;
 use proofs::Proofs;
 use rounds::Rounds;
+use surge_core::{
+    ChainView, Metric, PeerId, Problem, Record, RecoveredState, WriteTicket, list_metrics,
+};
 use unknown_votes::UnknownVotes;
 
 /// A slower pool postpones its vote while it verifies a peer's certificate, which may be the source.

@@ -3,9 +3,10 @@
 use std::array;
 
 use surge_consensus::{Checkpoint, CheckpointCertificate, CheckpointLink, FinalityState};
+use surge_core::{ChainView, PeerId, Priority, Record};
 
 use super::FinalityMessage;
-use crate::{ChainView, Effects, PeerId, Priority, Record};
+use crate::Effects;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Proofs {

@@ -6,6 +6,7 @@ use surge_consensus::{
     Bitmap, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter,
     FinalityState, Height, PoolKeys, Round, Timestamp, VoteSubject,
 };
+use surge_core::ChainView;
 use surge_ledger::{PoolId, Slot};
 
 use super::{
@@ -16,8 +17,8 @@ use super::{
     reversal::{Reversal, count_cool_down_rounds},
     steps,
 };
+use crate::Effects;
 use crate::votes::VotePool;
-use crate::{ChainView, Effects};
 
 /// Depth is counted from the newest block that is this many times Δ older than the round. Counting
 /// from the tip would split the vote whenever a block is in transit at the start of a round.

@@ -8,9 +8,10 @@ use std::{iter, time::Duration};
 use surge_consensus::{
     ChainConfig, Checkpoint, CheckpointLink, Round, Step, Timestamp, VoteSubject,
 };
+use surge_core::ChainView;
 
 use super::get_committee;
-use crate::{ChainView, Effects, votes::VotePool};
+use crate::{Effects, votes::VotePool};
 
 /// Opens the steps that follow a certificate on `link`, and returns the link of the first.
 pub(super) fn open_steps(

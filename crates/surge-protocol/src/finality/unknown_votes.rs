@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use surge_consensus::{BlockHash, ChainConfig, CheckpointLink, Header, Height, Timestamp};
+use surge_core::ChainView;
 use surge_ledger::PoolId;
 
 use super::{get_committee, history_filter::is_in_view};
-use crate::ChainView;
 
 /// A clock that is further before the first slot of the era may have been reset. One peer that reports
 /// the same time prevents `ClockDisagreement`.

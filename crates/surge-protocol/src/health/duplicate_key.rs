@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use surge_consensus::Timestamp;
+use surge_core::{PeerId, PeerInfo};
 use surge_crypto::ed25519;
 
 use super::STALL_DURATION;
-use crate::{Effects, PeerId, PeerInfo, SUSPENSION_THRESHOLD};
+use crate::{Effects, SUSPENSION_THRESHOLD};
 
 /// Fewer symptoms also follow a restart or a simultaneous dial.
 const MIN_SYMPTOM_COUNT: u32 = 3;

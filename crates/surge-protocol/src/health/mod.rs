@@ -12,10 +12,10 @@ use surge_crypto::ed25519;
 use surge_ledger::Slot;
 
 pub(crate) use self::own_blocks::OwnBlocks;
+use surge_core::{IsolationCause, Metric, Problem, Readiness, list_metrics};
+
 use self::{duplicate_key::DuplicateKeyDetector, progress::Progress};
-use crate::{
-    Effects, IsolationCause, Metric, Notification, Problem, Readiness, metric::list_metrics,
-};
+use crate::{Effects, Notification};
 
 /// The period of the checks that are too costly for every tick.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);

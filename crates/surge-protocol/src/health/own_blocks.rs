@@ -3,10 +3,11 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use surge_consensus::{BlockHash, ChainConfig, Header, Height, Timestamp};
+use surge_core::{ChainView, Metric, list_metrics};
 use surge_ledger::Slot;
 
 use super::Problem;
-use crate::{ChainView, Effects, Metric, metric::list_metrics};
+use crate::Effects;
 
 /// Time for which a foreign block with this pool's signature is reported.
 const DUPLICATE_REPORT_DURATION: Duration = Duration::from_secs(3_600);

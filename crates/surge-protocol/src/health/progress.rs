@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use surge_consensus::{ChainConfig, Round, Timestamp};
+use surge_core::{Problem, StallCause};
 
 use super::STALL_DURATION;
-use crate::{Effects, Problem, StallCause};
+use crate::Effects;
 
 /// The time from the start of a round after which its certificate is old, whenever it arrives.
 const MAX_CERTIFICATION_TIME: Duration = Duration::from_secs(10);

@@ -1,7 +1,5 @@
 //! Work that leaves the state machine: validation, selection and disk reads.
 
-pub mod cost;
-mod priority;
 mod scheduler;
 
 use std::{fmt, mem, sync::Arc, time::Duration};
@@ -9,16 +7,10 @@ use std::{fmt, mem, sync::Arc, time::Duration};
 use surge_consensus::{Bundle, ChainConfig, Timestamp, verify_bundles};
 use surge_crypto::Hash32;
 
-pub(crate) use self::scheduler::{MAX_BACKLOG, MAX_BATCH_COST};
-pub use self::{
-    priority::{JobPriority, WorkerPool},
-    scheduler::JobScheduler,
-};
-use crate::{Store, chain, diffusion, endorsement, finality, mempool, production, sync, votes};
+pub use self::scheduler::JobScheduler;
+use surge_core::{JobPriority, Store, cost};
 
-/// Identifies a job of one node. Later jobs have greater ids.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct JobId(u64);
+use crate::{chain, diffusion, endorsement, finality, production, sync, votes};
 
 /// What a job may use besides the values that it captured.
 pub struct JobContext<'a> {
@@ -34,7 +26,7 @@ pub enum JobResult {
     Endorsement(endorsement::EndorsementJobResult),
     Production(production::ProductionJobResult),
     Diffusion(diffusion::DiffusionJobResult),
-    Mempool(mempool::MempoolJobResult),
+    Mempool(surge_mempool::MempoolJobResult),
     Votes(votes::VoteJobResult),
     Finality(finality::FinalityJobResult),
     Sync(sync::SyncJobResult),
@@ -82,7 +74,7 @@ pub struct Job {
     pub cost: Duration,
     /// Jobs with equal keys have equal results on every node, so the simulator runs one of them.
     pub key: Option<Hash32>,
-    /// Once the job has started: its index in [`WorkerPool::list_workers`], and its time in the queue.
+    /// Once the job has started: its index in [`surge_core::WorkerPool::list_workers`], and its time in the queue.
     pub worker: usize,
     pub wait: Duration,
     /// Whether its worker should pause between such jobs, because they would exhaust a CPU quota.

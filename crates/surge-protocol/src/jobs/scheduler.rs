@@ -7,18 +7,16 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use strum::VariantArray;
 use surge_consensus::Timestamp;
+use surge_core::{
+    JobId, JobPriority, MAX_BACKLOG, MAX_BATCH_COST, Metric, WorkerPool, cost, list_metrics,
+};
 
-use super::{Job, JobId, JobPriority, WorkerPool, cost};
-use crate::{Metric, metric::list_metrics};
+use super::Job;
 
-/// Jobs are merged up to this cost: about a hundred signatures.
-pub(crate) const MAX_BATCH_COST: Duration = Duration::from_millis(5);
 /// Under a high load, a signature batch grows to the arrivals of this many ticks.
 const TICKS_PER_SIGNATURE_BATCH: u32 = 2;
 /// A signature costs half as much in a batch of this size as in one of a hundred.
 const MAX_SIGNATURE_BATCH_COST: Duration = cost::VERIFY_TRANSACTION.saturating_mul(1_024);
-/// A priority or a source with this much delay or queued work takes no optional work.
-pub(crate) const MAX_BACKLOG: Duration = Duration::from_secs(2);
 
 /// The period over which the run time of jobs is averaged.
 const BUSY_PERIOD: Duration = Duration::from_secs(4);

@@ -5,20 +5,22 @@ mod routing;
 use std::sync::Arc;
 
 use surge_consensus::{ChainConfig, NodeKeys, PoolKeys, Timestamp};
+use surge_core::{
+    ChainPoint, ClientKey, HistorySource, Metric, NodeSettings, PeerId, Problem, ProtocolLimits,
+    RecoveredState, SubmissionId, SubmitError,
+};
 use surge_crypto::ed25519;
 use surge_ledger::VerifiedTransaction;
+use surge_mempool::{HostLoad, Mempool};
 
 use crate::{
-    ChainPoint, ClientKey, Effects, Event, HistorySource, JobResult, Message, Metric, NodeSettings,
-    Notification, Output, PeerId, Problem, ProtocolLimits, RecoveredState, SUSPENSION_THRESHOLD,
-    StateMachine, SubmissionId, SubmitError,
+    Effects, Event, JobResult, Message, Notification, Output, SUSPENSION_THRESHOLD, StateMachine,
     chain::{Chain, ChainMessage, RequiredBlock},
     clock::{Clock, StalledChain},
     diffusion::{Demand, Diffusion},
     endorsement::{Endorsement, EndorsementMessage},
     finality::{Finality, SigningRecord},
     health::{Health, OwnBlocks},
-    mempool::{HostLoad, Mempool},
     peers::PeerManager,
     production::{Producer, Sources},
     sync::Synchronizer,
@@ -173,7 +175,7 @@ impl Node {
             self.clock.find_problem(),
             self.finality.check_restart(effects.now, self.chain.view()),
             (self.chain.has_state_mismatch())
-                .then_some(crate::Problem::StateHashMismatch)
+                .then_some(surge_core::Problem::StateHashMismatch)
                 .or_else(|| self.finality.find_problem(self.chain.view())),
             self.sync.history.find_problem(),
             self.sync.get_problem(),
@@ -185,7 +187,8 @@ impl Node {
             self.sync.backfill.find_problem(effects),
             self.chain.find_delay_problem(),
             (self.health.progress).check_quorum(effects, self.finality.justified().round),
-            (self.mempool.is_loading_admissions()).then_some(crate::Problem::LoadingAdmissions),
+            (self.mempool.is_loading_admissions())
+                .then_some(surge_core::Problem::LoadingAdmissions),
         ];
         let problems = effects.find_stalls().into_iter().chain(problems).flatten();
         if (self.health).update_readiness(effects, &tip.praos, problems) {
@@ -258,7 +261,7 @@ impl Node {
             download_backlog_bytes: self.diffusion.download_backlog_bytes(),
             job_wait: effects
                 .jobs
-                .get_delay(effects.now, crate::JobPriority::Unreferenced),
+                .get_delay(effects.now, surge_core::JobPriority::Unreferenced),
             is_release_throttled: self.diffusion.is_lending_uplink(effects),
             throttle_delay: self.diffusion.get_loan_delay(effects.now),
             checkpoint_age: self

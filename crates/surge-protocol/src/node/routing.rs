@@ -1,10 +1,11 @@
 //! Delivers the events of each component to the others.
 
 use surge_consensus::{CheckpointCertificate, FollowUp, VoteSubject};
+use surge_core::{PeerId, ProtocolLimits};
 
 use super::Node;
 use crate::{
-    Notification, PeerId, ProtocolLimits,
+    Notification,
     chain::{ChainEvent, ChainMessage},
     diffusion::{BodyOutline, Demand, DiffusionEvent},
     endorsement::EndorsementEvent,

@@ -5,10 +5,11 @@ use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 use indexmap::IndexMap;
 use rand::{Rng, seq::index::sample};
 use surge_consensus::Timestamp;
+use surge_core::Record;
 use surge_crypto::ed25519;
 
 use super::MAX_TRACKED_NODES;
-use crate::{Effects, Record};
+use crate::Effects;
 
 /// Most addresses in one message.
 pub(super) const MAX_SHARED_ADDRESSES: usize = 16;

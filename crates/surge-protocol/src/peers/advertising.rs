@@ -4,12 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use rand::seq::IteratorRandom;
 use surge_consensus::{Bitmap, StakeDistribution};
+use surge_core::{PeerId, Priority};
 
 use super::{
     ConnectionState, MAX_DISCOVERY_INTERVAL, PENDING_TIMEOUT, PeerManager, PeerMessage,
     directory::{Advertisement, Endpoint, MAX_POOL_ENDPOINTS, MAX_SHARED_ADVERTISEMENTS},
 };
-use crate::{Effects, PeerId, Priority};
+use crate::Effects;
 
 /// The time between two queries for missing pools. It doubles while they yield nothing.
 pub(super) const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(500);

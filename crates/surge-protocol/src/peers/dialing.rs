@@ -9,13 +9,14 @@ use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use rand::{Rng, seq::IteratorRandom};
 use surge_consensus::Timestamp;
+use surge_core::{PeerId, PeerInfo};
 use surge_crypto::ed25519;
 
 use super::{
     Connection, ConnectionState, MAX_DISCOVERY_INTERVAL, PENDING_TIMEOUT, PeerManager,
     address_book::{RETRY_DELAY, is_dialable, is_loopback},
 };
-use crate::{Effects, Output, PeerId, PeerInfo};
+use crate::{Effects, Output};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const REDIAL_INTERVAL: Duration = Duration::from_secs(3);

@@ -7,11 +7,12 @@ use std::{
 };
 
 use surge_consensus::Timestamp;
+use surge_core::{PeerId, PeerInfo, Priority};
 use surge_crypto::ed25519;
 use surge_ledger::Coin;
 
 use super::{ConnectionState, PENDING_TIMEOUT, PeerManager, PeerMessage, dialing::Role};
-use crate::{Effects, PeerId, PeerInfo, Priority};
+use crate::Effects;
 
 /// Length of the IPv6 prefix that one site is commonly assigned.
 const IPV6_HOST_PREFIX_BITS: u32 = 48;

@@ -33,9 +33,9 @@ use self::dialing::{DialSchedule, Role};
 use self::directory::PoolDirectory;
 pub use self::directory::{Advertisement, Endpoint, MAX_POOL_ENDPOINTS};
 pub use self::joining::get_host;
-use crate::{
-    Effects, Metric, NodeSettings, Output, PeerId, PeerInfo, Priority, metric::list_metrics,
-};
+use surge_core::{Metric, NodeSettings, PeerId, PeerInfo, Priority, list_metrics};
+
+use crate::{Effects, Output};
 
 /// Upper bound on the number of active peers, whatever the configured target.
 pub const MAX_PEERS: usize = 64;
@@ -75,7 +75,7 @@ pub enum PeerMessage {
     Pools(#[n(0)] Vec<Advertisement>),
 }
 
-impl crate::VersionedMessage for PeerMessage {}
+impl surge_core::VersionedMessage for PeerMessage {}
 
 /// How costly it is for an adversary to control a peer.
 #[derive(Clone, Copy, Debug, Default)]

@@ -6,13 +6,11 @@ use surge_consensus::{
     Anchor, Announcement, AnnouncementId, AppliedBlock, BlockBody, Bundle, ChainConfig, ChainRule,
     EbData, EbProposal, EpochContext, HeaderDraft, LeaderProof, budget,
 };
+use surge_core::BranchView;
 use surge_ledger::{Lane, LedgerState, Slot, Work};
+use surge_mempool::MempoolSnapshot;
 
-use crate::{
-    BranchView,
-    endorsement::{AnnouncementPlan, BlockPlan, BodyPlan, collect_bundles},
-    mempool::MempoolSnapshot,
-};
+use crate::endorsement::{AnnouncementPlan, BlockPlan, BodyPlan, collect_bundles};
 
 /// An unsigned block or follow-up.
 #[derive(Clone, Debug)]

@@ -22,11 +22,11 @@ use surge_crypto::codec;
 use surge_ledger::Slot;
 
 pub use self::draft::Draft;
+use surge_core::{Metric, Record, SignedKind, WriteTicket, list_metrics};
+use surge_mempool::Mempool;
+
 use self::task::Task;
-use crate::{
-    Effects, Metric, Record, SignedKind, WriteTicket, chain::Chain, endorsement::Endorsement,
-    mempool::Mempool, metric::list_metrics,
-};
+use crate::{Effects, chain::Chain, endorsement::Endorsement};
 
 /// A draft for a slot, or `None` if a follow-up would be empty.
 #[derive(Clone, Debug)]

@@ -7,10 +7,11 @@ use surge_consensus::{
     BlockBody, BlockHash, ChainRule, EpochContext, HeaderDraft, PoolKeys, Timestamp,
     evaluate_leadership,
 };
+use surge_core::{JobId, JobPriority, cost};
 use surge_ledger::Slot;
 
 use super::{Draft, Producer, ProductionJobResult, Sources, draft::Drafter};
-use crate::{Effects, Job, JobId, JobPriority, cost};
+use crate::{Effects, Job};
 
 /// Size of the smallest common transaction, for estimating the time to fill a body.
 const SMALL_TRANSACTION_BYTES: u64 = 200;

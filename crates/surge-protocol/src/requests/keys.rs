@@ -2,9 +2,8 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{Bundle, BundleHash, EbHash, HashPrefix, MAX_BUNDLE_BYTES};
+use surge_core::ObjectKey;
 use surge_crypto::{Hash32, ed25519};
-
-use crate::ObjectKey;
 
 /// Granularity of the size in a [`BundleOffer`], chosen so that the largest bundle fits 7 bits.
 const SIZE_UNIT_BYTES: u64 = (MAX_BUNDLE_BYTES as u64).div_ceil(128);

@@ -7,8 +7,7 @@
 use std::time::Duration;
 
 use surge_consensus::Timestamp;
-
-use crate::token_bucket::TokenBucket;
+use surge_core::TokenBucket;
 
 /// The longest loan, which bounds the delay that any peers can cause. It takes ten times as long to
 /// earn it back.

@@ -7,14 +7,13 @@ use std::{
 
 use rand::seq::SliceRandom;
 use surge_consensus::Timestamp;
+use surge_core::{PeerId, PeerInfo, Priority, TICK_INTERVAL, TokenBucket};
 
 use super::{
     CONGESTED_QUEUE_DELAY, MAX_PENDING_REQUESTS, MIN_TIMEOUT, Peer, PeerIndex, PeerSet,
     SPECULATIVE_LINK_SHARE, create_allowance, loan::UplinkLoan, peer::POOL_DOWNLOAD_RATIO,
 };
-use crate::{
-    Effects, Message, PeerId, PeerInfo, Priority, TICK_INTERVAL, token_bucket::TokenBucket,
-};
+use crate::{Effects, Message};
 
 /// Share of the link for messages. Packet headers and ACKs take another 5%. Without the remaining
 /// slack, links queue under overload and Δ exceeds its budget: see `journal/block-relay.md`.

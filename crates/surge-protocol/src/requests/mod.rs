@@ -28,7 +28,7 @@ pub(crate) use self::{
     peer::{Peer, create_allowance},
     peer_set::{PeerIndex, PeerSet},
 };
-use crate::{Priority, TICK_INTERVAL, token_bucket::TokenBucket};
+use surge_core::{Priority, TICK_INTERVAL, TokenBucket};
 
 /// Requests for this much link time may be sent at once. It bounds the queue in front of the
 /// downlink, which has no priorities and therefore delays blocks.

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use surge_consensus::{MAX_BUNDLE_BYTES, Timestamp};
+use surge_core::{PeerId, PeerInfo, Priority, TokenBucket};
 use surge_crypto::ed25519;
 use surge_ledger::WriteSetForm;
 
 use super::{BundleOffer, MAX_PENDING_REQUESTS, ShortId, score::PeerScore};
-use crate::{PeerId, PeerInfo, Priority, token_bucket::TokenBucket};
 
 /// Share of the link, and its burst in seconds, for each service allowance of a peer.
 const SERVICE_LINK_SHARE: (u64, u64) = (8, 2);

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use surge_consensus::Timestamp;
+use surge_core::TokenBucket;
 
 use super::{MIN_TIMEOUT, create_allowance};
-use crate::token_bucket::TokenBucket;
 
 /// Time after a failed request for which a peer ranks last and gets one request at a time.
 const SUSPICION_DURATION: Duration = Duration::from_secs(3);

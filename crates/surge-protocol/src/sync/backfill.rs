@@ -7,15 +7,16 @@
 use std::{collections::VecDeque, mem, ops::Range, sync::Arc, time::Duration};
 
 use surge_consensus::{BlockBody, ChainConfig, EbCommit, EpochContext, Header, Height, Timestamp};
+use surge_core::{
+    BlockData, ChainView, ConfirmedBlock, ENTRY_OVERHEAD_BYTES, HistoryGap, JobPriority, Metric,
+    NO_EXPIRY_SLOT, Object, Priority, Problem, Record, RecoveredState, SnapshotImport, WriteTicket,
+    cost, list_metrics,
+};
 
 use super::skipped_commits::{CommitVerdict, create_verification_job};
 use super::{SyncJobResult, history::HistorySync};
-use crate::diffusion::{Demand, Diffusion, ENTRY_OVERHEAD_BYTES, EbDemand, EbStatus};
-use crate::{
-    BlockData, ChainView, ConfirmedBlock, Effects, HistoryGap, Job, JobPriority, Metric,
-    NO_EXPIRY_SLOT, Notification, Object, Priority, Problem, Record, RecoveredState,
-    SnapshotImport, WriteTicket, cost, metric::list_metrics,
-};
+use crate::diffusion::{Demand, Diffusion, EbDemand, EbStatus};
+use crate::{Effects, Job, Notification};
 
 /// Blocks that are demanded at once, so that the link stays busy between two of them.
 const WINDOW_BLOCK_COUNT: usize = 4;

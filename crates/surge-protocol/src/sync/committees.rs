@@ -12,16 +12,16 @@ use surge_consensus::{
     AppliedBlock, CertificateError, ChainConfig, CheckpointCertificate, CheckpointLink, Committee,
     CommitteeAnchor, Header, Height, Timestamp, verify_issuer,
 };
+use surge_core::{
+    ChainPoint, ChainView, JobPriority, NodeSettings, PeerId, Priority, WriteTicket, cost,
+};
 use surge_crypto::Hash32;
 use surge_ledger::Slot;
 
 use super::links::HeaderVerifier;
 use super::proof_download::{ProofDownload, ReceivedProof};
 use super::{SyncJobResult, SyncMessage};
-use crate::{
-    ChainPoint, ChainView, Effects, Job, JobPriority, NodeSettings, PeerId, Priority, WriteTicket,
-    cost, diffusion::Diffusion, finality::Finality,
-};
+use crate::{Effects, Job, diffusion::Diffusion, finality::Finality};
 
 /// The voting keys of a block that is at most this old are assumed to be secret still.
 const MAX_ANCHOR_AGE: Duration = Duration::from_hours(14 * 24);

@@ -3,14 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{BlockLink, ChainConfig, Height, Timestamp};
+use surge_core::{
+    ConfirmedBlock, JobPriority, PeerId, Problem, Record, UnlinkedHistory, WriteTicket, cost,
+};
 
 use super::links::{LinkDownload, LinkJobResult, LinkVerifier, Pace};
 use super::proof_download::{ProofDownload, ReceivedProof};
 use super::{SyncJobResult, message::MAX_LINK_COUNT, server::LINK_BYTES};
-use crate::{
-    ConfirmedBlock, Effects, Job, JobPriority, PeerId, Problem, Record, UnlinkedHistory,
-    WriteTicket, chain::Chain, cost,
-};
+use crate::{Effects, Job, chain::Chain};
 
 /// Links take one in this many bytes of the downlink.
 const LINK_SHARE_DIVISOR: u32 = 8;
@@ -187,7 +187,7 @@ impl HistorySync {
     fn spawn_read(
         &mut self,
         effects: &mut Effects,
-        read: impl FnOnce(&dyn crate::Store) -> HistoryJobResult + Send + 'static,
+        read: impl FnOnce(&dyn surge_core::Store) -> HistoryJobResult + Send + 'static,
     ) {
         self.is_reading = true;
         effects.spawn(Job::new(

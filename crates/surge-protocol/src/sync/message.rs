@@ -3,9 +3,8 @@
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{BlockLink, BlockOutcome, CheckpointCertificate, Height};
+use surge_core::{ChainPoint, VersionedMessage, WireVersion};
 use surge_crypto::Hash32;
-
-use crate::{ChainPoint, VersionedMessage, WireVersion};
 
 /// Most links in a reply. Even those of the largest headers fit a message.
 pub const MAX_LINK_COUNT: Height = 48;

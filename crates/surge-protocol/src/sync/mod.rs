@@ -12,7 +12,6 @@ mod history;
 mod links;
 mod message;
 mod proof_download;
-pub(crate) mod readiness;
 mod server;
 mod skipped_commits;
 mod snapshot;
@@ -27,6 +26,11 @@ use surge_ledger::PoolId;
 
 pub use self::message::{MAX_LINK_COUNT, ProofPart, SyncMessage};
 pub use self::server::read_reply;
+use surge_core::{
+    ChainView, ConfirmedBlock, Metric, NodeSettings, PeerId, PeerInfo, Priority, Problem,
+    RecoveredState,
+};
+
 use self::{
     backfill::Backfill,
     evidence_age::EvidenceAge,
@@ -39,8 +43,7 @@ use self::{
     status::{Backlog, SyncStatus},
 };
 use crate::{
-    ChainView, ConfirmedBlock, Effects, Metric, NodeSettings, PeerId, PeerInfo, Priority, Problem,
-    RecoveredState,
+    Effects,
     chain::{Chain, ChainMessage},
     clock::Clock,
     finality::Finality,

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::Rng;
 use surge_consensus::{ChainConfig, EpochProof, ProvedEpoch, Timestamp};
+use surge_core::{JobPriority, PeerId, Priority, Record, WriteTicket, cost};
 use surge_crypto::{Hash32, codec};
 
 use super::message::{PROOF_PART_BYTES, ProofPart};
 use super::{SyncJobResult, SyncMessage, sources::Sources};
-use crate::{Effects, Job, JobPriority, PeerId, Priority, Record, WriteTicket, cost};
+use crate::{Effects, Job};
 
 /// Fits the stake snapshot of about 50,000 pools.
 const MAX_PROOF_BYTES: usize = 16_000_000;
@@ -107,7 +108,8 @@ impl ProofDownload {
         };
         if part.is_none() && transfer.hash.is_some() {
             // The peer has the proof, but has used its allowance.
-            return transfer.retry_time = Some(effects.now + crate::limits::sync::REQUEST_INTERVAL);
+            return transfer.retry_time =
+                Some(effects.now + surge_core::limits::sync::REQUEST_INTERVAL);
         }
         // A peer replaces a proof after its restart.
         let Some(part) = part.filter(|part| *transfer.hash.get_or_insert(part.hash) == part.hash)

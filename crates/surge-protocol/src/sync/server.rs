@@ -3,13 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use surge_consensus::{BlockLink, Height};
+use surge_core::{ChainView, JobPriority, PeerId, Priority, Store, TokenBucket, cost};
 use surge_crypto::Hash32;
 
 use super::message::{MAX_LINK_COUNT, PROOF_PART_BYTES, ProofPart};
 use super::{SyncJobResult, SyncMessage};
-use crate::{
-    ChainView, Effects, Job, JobPriority, PeerId, Priority, Store, cost, token_bucket::TokenBucket,
-};
+use crate::{Effects, Job};
 
 /// The usual size of a link, which is charged before the link is read.
 pub(super) const LINK_BYTES: u64 = 1_000;

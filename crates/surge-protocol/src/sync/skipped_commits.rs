@@ -3,9 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use surge_consensus::{Anchor, BlockBody, ChainConfig, EpochContext, Header, Height, adopt_block};
+use surge_core::{JobPriority, Store, cost};
 
 use super::SyncJobResult;
-use crate::{Job, JobPriority, Store, cost};
+use crate::Job;
 
 /// The result of verifying one block.
 #[derive(Clone, Debug)]

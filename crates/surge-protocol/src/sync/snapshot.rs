@@ -10,15 +10,16 @@ use surge_consensus::{BlockBody, ChainConfig, Checkpoint, Header, Height, Timest
 use tracing::warn;
 
 pub(crate) use self::attempt::Import;
+use surge_core::{ChainPoint, ChainView, Metric, NodeSettings, Priority, list_metrics};
+
 use self::attempt::{Attempt, Failure};
 use super::committees::{CommitteeSync, MAX_CHECKPOINT_AGE_ROUNDS};
 use super::links::{LinkDownload, LinkJobResult};
 use crate::{
-    ChainPoint, ChainView, Effects, Metric, NodeSettings, Priority,
+    Effects,
     chain::{Chain, ReplayMode},
     diffusion::{Demand, Diffusion, SnapshotDemand, SnapshotStatus},
     finality::Finality,
-    metric::list_metrics,
 };
 
 mod attempt;

@@ -4,8 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::seq::IteratorRandom;
 use surge_consensus::Timestamp;
+use surge_core::{PeerId, WireVersion};
 
-use crate::{Effects, PeerId, WireVersion};
+use crate::Effects;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(200);
 const MAX_BACKOFF: Duration = Duration::from_secs(10);

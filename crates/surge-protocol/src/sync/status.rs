@@ -10,10 +10,11 @@
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use surge_consensus::{ChainConfig, Height, Timestamp};
+use surge_core::{IsolationCause, PeerId, Problem};
 use surge_ledger::PoolId;
 
 use super::Peer;
-use crate::{Effects, IsolationCause, PeerId, Problem, chain::Chain, finality::Finality};
+use crate::{Effects, chain::Chain, finality::Finality};
 
 /// Answers needed for a decision. Fewer suffice after [`PEER_WAIT`].
 const PREFERRED_PEER_COUNT: usize = 5;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use surge_consensus::{
     Bitmap, Certificate, CertificateError, PoolKeys, Timestamp, Vote, VoteSubject,
 };
+use surge_core::{JobId, PeerId, Priority, WireVersion};
 
 use super::VoteMessage;
 use super::jobs::SubjectContext;
@@ -14,7 +15,7 @@ use super::relay::Relay;
 use super::spreading::{SPREAD_PEER_COUNT, SpreadPolicy, Timeouts};
 use super::tally::Tally;
 use super::trees::Upstreams;
-use crate::{Effects, JobId, PeerId, Priority, WireVersion, peers::PeerClass};
+use crate::{Effects, peers::PeerClass};
 
 /// Minimum time between two requests.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);

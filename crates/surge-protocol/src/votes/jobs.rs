@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surge_consensus::{Certificate, CertificateError, Committee, Vote, VoteSubject, verify_votes};
+use surge_core::{JobPriority, PeerId, cost};
 use surge_crypto::{Hash32, codec};
 use surge_ledger::Coin;
 
 use super::VoteCache;
-use crate::{Job, JobPriority, PeerId, cost};
+use crate::Job;
 
 /// CPU time to decompress one signature and add it to an aggregate.
 const AGGREGATE_VOTE_COST: Duration = Duration::from_micros(20);

@@ -2,8 +2,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{Bitmap, Certificate, Vote, VoteSubject};
-
-use crate::{VersionedMessage, WireVersion};
+use surge_core::{VersionedMessage, WireVersion};
 
 /// Upper bound on the votes in one message.
 pub const MAX_VOTES_PER_MESSAGE: usize = 1_024;

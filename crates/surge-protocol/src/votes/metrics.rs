@@ -1,7 +1,8 @@
 //! The counters and gauges of [`VotePool`].
 
+use surge_core::{Metric, list_metrics};
+
 use super::VotePool;
-use crate::{Metric, metric::list_metrics};
 
 impl VotePool {
     /// Appends this component's counters and gauges.

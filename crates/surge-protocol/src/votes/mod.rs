@@ -39,13 +39,12 @@ pub use jobs::VoteJobResult;
 pub use message::{MAX_VOTES_PER_MESSAGE, VoteMessage};
 pub use trees::{Flood, TREE_COUNT};
 
-use crate::{
-    Effects, PeerId, PeerInfo, Priority, Record, SignedKind, WriteTicket, peers::PeerClass,
-};
+use crate::{Effects, peers::PeerClass};
 use collector::Collector;
 use jobs::{Outcome, SubjectContext};
 use peer_set::PeerSet;
 use spreading::SpreadPolicy;
+use surge_core::{PeerId, PeerInfo, Priority, Record, SignedKind, WriteTicket};
 use trees::{FloodTable, Upstreams};
 
 /// Upper bound on open subjects. Beyond it, the endorser block subject that expires first is closed.

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use surge_consensus::Timestamp;
+use surge_core::{PeerId, Priority};
 
 use super::VoteMessage;
-use crate::{Effects, PeerId, Priority};
+use crate::Effects;
 
 /// Requests of one peer that are answered between two calls of [`PeerSet::reset_reply_counts`].
 pub(super) const MAX_REPLIES_PER_PEER: u32 = 64;

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use surge_consensus::{Bitmap, SeatIndex, Vote, VoteSubject};
+use surge_core::{PeerId, Priority, WireVersion};
 
 use super::peer_set::PeerSet;
 use super::spreading::SPREAD_PEER_COUNT;
 use super::tally::Tally;
 use super::trees::{TREE_COUNT, Upstreams};
 use super::{MAX_VOTES_PER_MESSAGE, VoteMessage};
-use crate::{Effects, PeerId, Priority, WireVersion};
+use crate::Effects;
 
 /// Votes that one peer may spread: its own, and those of the pools whose relay it is. Each takes
 /// every tree, so without a limit a peer could make this node send three times what it received.

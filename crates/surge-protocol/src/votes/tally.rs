@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use surge_consensus::{Bitmap, Committee, SeatIndex, Vote};
+use surge_core::PeerId;
 use surge_ledger::Coin;
 
 use super::MAX_VOTES_PER_MESSAGE;
-use crate::PeerId;
 
 /// Holds one verified vote per seat, and as many unverified votes per peer as there are seats.
 #[derive(Debug)]

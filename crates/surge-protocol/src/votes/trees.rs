@@ -7,8 +7,7 @@
 use std::collections::BTreeMap;
 
 use surge_consensus::{BlockHash, Timestamp};
-
-use crate::PeerId;
+use surge_core::PeerId;
 
 /// The trees of one subject.
 pub const TREE_COUNT: usize = 3;

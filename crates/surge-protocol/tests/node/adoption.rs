@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use surge_consensus::{testing::*, *};
+use surge_core::ChainPoint;
 use surge_ledger::ProtocolVersion;
-use surge_protocol::ChainPoint;
 use surge_protocol::chain::ChainMessage;
 use surge_protocol::votes::VoteMessage;
 
@@ -217,8 +217,7 @@ fn restart_applies_a_stored_eb_without_its_bundles() {
     let committed = forge_commit(&mut harness, 0..10, EXACT_QUORUM);
     harness.send_block(&committed);
     let expected = harness.get_tip().state_hash;
-    let is_body =
-        |key: &surge_protocol::ObjectKey| matches!(key, surge_protocol::ObjectKey::Body(_));
+    let is_body = |key: &surge_core::ObjectKey| matches!(key, surge_core::ObjectKey::Body(_));
     harness.disk.objects.retain(|key, _| is_body(key));
     harness.restart_node(true, ChainPoint::from(&committed.header));
     harness.run_for_ms(100);
@@ -298,7 +297,7 @@ fn pool_forges_empty_blocks_on_an_unexecuted_parent() {
         .unwrap();
     // A clock problem keeps the pool from forging a rival block until then.
     for (is_present, end_slot) in [(true, slot - 11), (false, slot - 10)] {
-        let problem = surge_protocol::Problem::ClockStep;
+        let problem = surge_core::Problem::ClockStep;
         harness.handle_event(surge_protocol::Event::HostProblem {
             problem,
             is_present,
@@ -418,7 +417,7 @@ fn execution_waits_for_a_running_validation_instead_of_repeating_it() {
     assert_eq!(harness.get_tip().hash, commit.header.parent_hash);
 
     let [job] = harness.held_validations.take().unwrap().try_into().unwrap();
-    let result = harness.disk.run_job(job);
+    let result = surge_protocol::testing::run_job(&harness.disk, job);
     harness.handle_event(surge_protocol::Event::JobFinished(result));
     assert_eq!(harness.get_tip().hash, commit.header.hash());
     assert!(!harness.job_names.contains(&"validate_eb"));

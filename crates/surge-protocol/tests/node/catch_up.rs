@@ -3,10 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
+use surge_core::{ChainPoint, Object, ObjectKey};
 use surge_ledger::WriteSetForm;
-use surge_protocol::{
-    ChainPoint, Message, Object, ObjectKey, chain::ChainMessage, diffusion::DiffusionMessage,
-};
+use surge_protocol::{Message, chain::ChainMessage, diffusion::DiffusionMessage};
 
 use crate::harness::Harness;
 
@@ -193,7 +192,7 @@ fn node_without_bundles_relays_only_compact_segments_and_not_for_long() {
         eb: data.manifest.hash(),
         index: 1,
     };
-    let priority = surge_protocol::Priority::Certified;
+    let priority = surge_core::Priority::Certified;
     for (delay_ms, form, expected_count) in [
         (0, WriteSetForm::Full, 0),
         (0, WriteSetForm::Compact, 1),

@@ -5,8 +5,9 @@ use std::{sync::Arc, time::Duration};
 use surge_consensus::{testing::*, *};
 use surge_crypto::Hash32;
 
+use surge_core::{ChainPoint, ChainView, Record, Store};
 use surge_protocol::{
-    ChainPoint, ChainView, Message, Record, Store,
+    Message,
     diffusion::{DiffusionMessage, SnapshotMessage},
     sync::SyncMessage,
 };

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use surge_consensus::ChainRule;
-use surge_protocol::{
-    ChainPoint, Event, Message, PeerId, Problem, chain::ChainMessage, clock::ClockMessage,
-};
+use surge_core::{ChainPoint, PeerId, Problem};
+use surge_protocol::{Event, Message, chain::ChainMessage, clock::ClockMessage};
 
 use crate::{
     confirmation::create_proof,

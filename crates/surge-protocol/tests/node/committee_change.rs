@@ -3,8 +3,9 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use surge_consensus::{testing::BlockContent, *};
+use surge_core::{ChainPoint, Problem};
 use surge_ledger::{StakeAction, verify_transaction};
-use surge_protocol::{ChainPoint, Problem, chain::ChainMessage};
+use surge_protocol::chain::ChainMessage;
 
 use crate::{
     confirmation::certify_link,

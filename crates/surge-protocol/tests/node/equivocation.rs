@@ -1,7 +1,8 @@
 //! A producer signs many headers for one election, and delivers them in responses.
 
 use surge_consensus::{testing::*, *};
-use surge_protocol::{ChainPoint, PeerId, chain::ChainMessage, votes::VoteMessage};
+use surge_core::{ChainPoint, PeerId};
+use surge_protocol::{chain::ChainMessage, votes::VoteMessage};
 
 use crate::harness::{Harness, get_announcement_id};
 

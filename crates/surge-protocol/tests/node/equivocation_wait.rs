@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use surge_consensus::{testing::*, *};
+use surge_core::PeerId;
 use surge_ledger::ProtocolVersion;
-use surge_protocol::{
-    Event, PeerId, chain::ChainMessage, endorsement::EndorsementMessage, testing::TICK,
-};
+use surge_protocol::{Event, chain::ChainMessage, endorsement::EndorsementMessage, testing::TICK};
 
 use crate::harness::{Harness, get_announcement_id};
 

@@ -3,16 +3,19 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
+use surge_core::{
+    ChainPoint, ChainView, Metric, NodeSettings, PeerId, PeerInfo, Readiness, Record,
+    RecoveredState, Store, TICK_INTERVAL, WriteTicket, testing::MemoryStore,
+};
 use surge_ledger::Slot;
 use surge_protocol::{
-    ChainPoint,
     chain::ChainMessage,
     clock::ClockMessage,
     diffusion::{Diffusion, DiffusionMessage, SnapshotMessage},
     endorsement::EndorsementMessage,
     finality::{FinalityMessage, SigningRecord},
     peers::PeerMessage,
-    testing::{MemoryStore, TICK, create_effects, poll_diffusion_message},
+    testing::{TICK, create_effects, poll_diffusion_message},
     *,
 };
 
@@ -417,7 +420,7 @@ impl Harness {
     /// Connects the node of the pool at `pool_index` as `peer`.
     pub fn join_mesh(&mut self, peer: PeerId, pool_index: usize) -> PeerInfo {
         let info = PeerInfo {
-            wire_version: surge_protocol::WireVersion::LATEST,
+            wire_version: surge_core::WireVersion::LATEST,
             identity: self.network.pools[pool_index].keys.node_key.public_key(),
             address: ([127, 0, 0, 1], 3_001 + pool_index as u16).into(),
             is_outbound: false,
@@ -489,7 +492,7 @@ impl Harness {
                 let worker = job.worker;
                 for part in job.split() {
                     self.job_names.push(part.name);
-                    let result = self.disk.run_job(part);
+                    let result = surge_protocol::testing::run_job(&self.disk, part);
                     self.node.handle_event(self.now, Event::JobFinished(result));
                 }
                 return Some(Event::WorkerIdle(worker));

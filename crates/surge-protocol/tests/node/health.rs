@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use surge_consensus::{testing::BlockContent, *};
+use surge_core::{Problem, TICK_INTERVAL};
 use surge_ledger::{
     ParameterProposal, PoolUpdate, ProtocolVersion, StakeAction, verify_transaction,
 };
-use surge_protocol::{Event, Problem, TICK_INTERVAL};
+use surge_protocol::Event;
 
 use crate::harness::Harness;
 
@@ -151,7 +152,8 @@ fn only_a_block_that_another_node_signed_reveals_a_duplicate_producer() {
 
 #[test]
 fn producer_stops_signing_while_its_clock_disagrees_with_its_relay() {
-    use surge_protocol::{PeerId, PeerInfo, clock::ClockMessage, peers::PeerMessage};
+    use surge_core::{PeerId, PeerInfo};
+    use surge_protocol::{clock::ClockMessage, peers::PeerMessage};
 
     let mut harness = Harness::new(ChainRule::Pipelined);
     let (peer, address) = (PeerId(100), ([127, 0, 2, 1], 3_001).into());
@@ -163,7 +165,7 @@ fn producer_stops_signing_while_its_clock_disagrees_with_its_relay() {
         address,
         is_outbound: true,
         round_trip_time: Duration::from_millis(10),
-        wire_version: surge_protocol::WireVersion::LATEST,
+        wire_version: surge_core::WireVersion::LATEST,
     };
     harness.handle_event(Event::PeerConnected { peer, info });
     harness.peer = peer;

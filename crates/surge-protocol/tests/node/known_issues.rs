@@ -1,6 +1,7 @@
 //! Expected failures: each test asserts the correct behaviour for a known issue of the README.
 
-use surge_protocol::{ChainPoint, finality::SigningRecord};
+use surge_core::ChainPoint;
+use surge_protocol::finality::SigningRecord;
 
 use crate::{
     confirmation::create_proof, harness::create_status, sync_status::create_confirmed_chain,

@@ -1,7 +1,8 @@
 //! Correctly signed messages whose content breaks a limit or contradicts itself.
 
 use surge_consensus::{testing::*, *};
-use surge_protocol::{ChainPoint, chain::ChainMessage, endorsement::EndorsementMessage};
+use surge_core::ChainPoint;
+use surge_protocol::{chain::ChainMessage, endorsement::EndorsementMessage};
 
 use crate::harness::Harness;
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use surge_consensus::{testing::*, *};
-use surge_protocol::{Problem, chain::ChainMessage};
+use surge_core::Problem;
+use surge_protocol::chain::ChainMessage;
 
 use crate::harness::Harness;
 
@@ -93,7 +94,7 @@ fn sibling_whose_check_ends_after_the_gap_does_not_replace_the_tip() {
     harness.send_block(&winner);
     harness.run_for_ms(1_000);
     let [job] = harness.held_validations.take().unwrap().try_into().unwrap();
-    let result = harness.disk.run_job(job);
+    let result = surge_protocol::testing::run_job(&harness.disk, job);
     harness.handle_event(surge_protocol::Event::JobFinished(result));
     harness.run_for_ms(200);
     assert_eq!(harness.get_tip().hash, loser.header.hash());
@@ -158,7 +159,7 @@ fn view_stays_on_a_replaced_tip_until_its_sibling_is_executed_or_two_intervals_p
         assert_eq!(harness.get_tip().hash, loser.header.hash());
         if is_executed {
             let [job] = harness.held_validations.take().unwrap().try_into().unwrap();
-            let result = harness.disk.run_job(job);
+            let result = surge_protocol::testing::run_job(&harness.disk, job);
             harness.handle_event(surge_protocol::Event::JobFinished(result));
             assert_eq!(harness.get_tip().hash, winner.header.hash());
         } else {

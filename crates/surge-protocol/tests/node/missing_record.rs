@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use surge_consensus::*;
-use surge_protocol::{ChainPoint, Event, Problem, clock::ClockMessage, finality::SigningRecord};
+use surge_core::{ChainPoint, Problem};
+use surge_protocol::{Event, clock::ClockMessage, finality::SigningRecord};
 
 use crate::{
     confirmation::{certify_link, create_proof},

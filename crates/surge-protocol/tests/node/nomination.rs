@@ -1,7 +1,7 @@
 //! Fork choice and the cool-down after a withheld checkpoint certificate.
 
 use surge_consensus::*;
-use surge_protocol::{ChainPoint, Problem};
+use surge_core::{ChainPoint, Problem};
 
 use crate::{
     confirmation::certify_link,

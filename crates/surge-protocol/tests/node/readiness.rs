@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use surge_consensus::{ChainRule, testing::BlockContent};
-use surge_crypto::ed25519;
-use surge_protocol::{
-    AdmissionStatus, ChainPoint, ClientKey, Event, HistorySource, IsolationCause, PeerId, PeerInfo,
-    Problem, StallCause, SubmissionId, peers::PeerMessage, testing::create_admission,
+use surge_core::{
+    AdmissionStatus, ChainPoint, ClientKey, HistorySource, IsolationCause, PeerId, PeerInfo,
+    Problem, StallCause, SubmissionId, testing::create_admission,
 };
+use surge_crypto::ed25519;
+use surge_protocol::{Event, peers::PeerMessage};
 
 use crate::{harness::Harness, sync_status::create_confirmed_chain};
 
@@ -27,7 +28,7 @@ fn connect_identity(
         address: ([127, 0, 2, 1], 3_001).into(),
         is_outbound,
         round_trip_time: Duration::from_millis(10),
-        wire_version: surge_protocol::WireVersion::LATEST,
+        wire_version: surge_core::WireVersion::LATEST,
     };
     harness.handle_event(Event::PeerConnected { peer, info });
 }
@@ -236,7 +237,7 @@ fn node_is_not_ready_until_it_has_loaded_its_admissions() {
     }
     let problem = harness.readiness.check_admission().unwrap_err();
     assert_eq!(problem.get_cause(), "loading_admissions");
-    assert!(!surge_protocol::Readiness::new([problem]).is_ready());
+    assert!(!surge_core::Readiness::new([problem]).is_ready());
     harness.run_for_ms(2_000);
     assert_eq!(harness.readiness.check_admission(), Ok(()));
 }

@@ -1,7 +1,8 @@
 //! Repair of a confirmed block's objects.
 
 use surge_consensus::{testing::ForgedBlock, *};
-use surge_protocol::{Event, ObjectKey};
+use surge_core::ObjectKey;
+use surge_protocol::Event;
 
 use crate::harness::Harness;
 

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use surge_consensus::*;
-use surge_protocol::{ChainPoint, HistorySource, Problem, finality::SigningRecord};
+use surge_core::{ChainPoint, HistorySource, Problem};
+use surge_protocol::finality::SigningRecord;
 
 use crate::{
     confirmation::create_proof,

@@ -3,12 +3,13 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use surge_consensus::{testing::BlockContent, *};
+use surge_core::{ChainPoint, EraError, HistorySource, Problem, RecoveredState};
 use surge_crypto::Hash32;
 use surge_ledger::ProtocolVersion;
 use surge_protocol::{
-    ChainPoint, Event, HistorySource, Message, Problem, RecoveredState,
+    Event, Message,
     chain::ChainMessage,
-    finality::{EraError, Finality, FinalityMessage, SigningRecord},
+    finality::{Finality, FinalityMessage, SigningRecord},
 };
 
 use crate::{

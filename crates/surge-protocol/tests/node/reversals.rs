@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use surge_consensus::{AppliedBlock, CheckpointLink};
-use surge_protocol::{ChainPoint, finality::SigningRecord};
+use surge_core::ChainPoint;
+use surge_protocol::finality::SigningRecord;
 
 use crate::{
     confirmation::certify_link,

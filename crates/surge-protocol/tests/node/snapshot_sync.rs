@@ -3,10 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
+use surge_core::{Admission, AdmissionStatus, ChainPoint, Problem, Store};
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{Datum, Output, ProtocolVersion, Value, VerifiedTransaction};
 use surge_protocol::{
-    Admission, AdmissionStatus, ChainPoint, Message, Problem, Store,
+    Message,
     chain::ChainMessage,
     diffusion::{DiffusionMessage, SnapshotMessage},
     sync::SyncMessage,
@@ -157,7 +158,7 @@ fn check_snapshot_adoption(version: ProtocolVersion) {
 
 fn refuse_bodies(message: Message) -> Option<Message> {
     match message {
-        Message::Diffusion(DiffusionMessage::Chunks(surge_protocol::ObjectKey::Body(_), _)) => None,
+        Message::Diffusion(DiffusionMessage::Chunks(surge_core::ObjectKey::Body(_), _)) => None,
         other => refuse_bundles(other),
     }
 }

@@ -3,11 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
+use surge_core::{ChainPoint, HistorySource, PeerId, PeerInfo, Problem};
 use surge_crypto::{Hash32, ed25519};
-use surge_protocol::{
-    ChainPoint, Event, HistorySource, Message, PeerId, PeerInfo, Problem, chain::ChainMessage,
-    peers::PeerMessage, votes::VoteMessage,
-};
+use surge_protocol::{Event, Message, chain::ChainMessage, peers::PeerMessage, votes::VoteMessage};
 
 use crate::{
     confirmation::{certify_link, create_proof},
@@ -96,7 +94,7 @@ impl Harness {
             address: ([127, 0, 1, index], 3_001).into(),
             is_outbound: false,
             round_trip_time: Duration::from_millis(10),
-            wire_version: surge_protocol::WireVersion::LATEST,
+            wire_version: surge_core::WireVersion::LATEST,
         };
         self.handle_event(Event::PeerConnected { peer, info });
         self.send_from_peer(peer, PeerMessage::Join(None));

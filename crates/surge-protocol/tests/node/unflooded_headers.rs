@@ -2,8 +2,9 @@
 //! stake bound assumes that for every block that an honest node adopts.
 
 use surge_consensus::{testing::*, *};
+use surge_core::{ChainPoint, PeerId};
 use surge_crypto::Hash32;
-use surge_protocol::{ChainPoint, Event, PeerId, chain::ChainMessage};
+use surge_protocol::{Event, chain::ChainMessage};
 
 use crate::harness::Harness;
 

@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
+use surge_core::{ChainPoint, Object};
 use surge_ledger::{Output, Value, verify_transaction};
-use surge_protocol::{ChainPoint, Object, diffusion::DiffusionMessage, votes::VoteMessage};
+use surge_protocol::{diffusion::DiffusionMessage, votes::VoteMessage};
 
 use crate::harness::{Harness, get_announcement_id};
 

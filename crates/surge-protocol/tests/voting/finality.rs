@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use surge_consensus::testing::TestNetwork;
 use surge_consensus::{ChainRule, Height};
+use surge_core::{PeerId, Store, cost, testing::MemoryStore};
 use surge_protocol::finality::FinalityMessage;
-use surge_protocol::testing::MemoryStore;
-use surge_protocol::{PeerId, Store, cost};
 
 use crate::network::{Network, WRITE_LATENCY};
 

@@ -11,15 +11,13 @@ use surge_consensus::{
     AppliedBlock, ChainConfig, CheckpointCertificate, Header, Height, NodeKeys, Timestamp,
     VoteSubject,
 };
+use surge_core::{ChainView, PeerId, RecoveredState, Store, TICK_INTERVAL, testing::MemoryStore};
 use surge_crypto::{Hash32, codec};
 use surge_protocol::finality::Finality;
 use surge_protocol::peers::PeerClass;
-use surge_protocol::testing::{self, EventQueue, MemoryStore, TICK};
+use surge_protocol::testing::{self, EventQueue, TICK};
 use surge_protocol::votes::{VoteCache, VoteEvent, VotePool};
-use surge_protocol::{
-    ChainView, Effects, Event, JobContext, JobResult, Message, Output, PeerId, RecoveredState,
-    Store, TICK_INTERVAL,
-};
+use surge_protocol::{Effects, Event, JobContext, JobResult, Message, Output};
 
 pub const WRITE_LATENCY: Duration = Duration::from_millis(10);
 
@@ -48,7 +46,7 @@ pub struct TestNode {
 
 impl TestNode {
     pub fn get_metric(&self, name: &str) -> u64 {
-        testing::get_metric(name, |metrics| self.votes.collect_metrics(metrics))
+        surge_core::testing::get_metric(name, |metrics| self.votes.collect_metrics(metrics))
     }
 
     /// Follows `chain` up to the current slot, confirms finalized blocks and runs the rounds.
@@ -228,7 +226,7 @@ impl Network {
 
     pub fn connect_nodes(&mut self, first: usize, second: usize) {
         for (index, peer_index) in [(first, second), (second, first)] {
-            let info = testing::create_peer_info(
+            let info = surge_core::testing::create_peer_info(
                 self.nodes[peer_index].keys.node_key.public_key(),
                 index == first,
                 2 * get_delay(first, second),

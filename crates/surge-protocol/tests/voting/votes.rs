@@ -7,9 +7,10 @@ use surge_consensus::{
     AnnouncementId, Bitmap, BlockHash, Certificate, ChainRule, Checkpoint, CheckpointLink, Vote,
     VoteSubject,
 };
+use surge_core::{PeerId, TICK_INTERVAL, WriteTicket};
 use surge_crypto::{Hash32, codec};
 use surge_protocol::votes::{Flood, VoteMessage};
-use surge_protocol::{Message, Output, PeerId, TICK_INTERVAL, WriteTicket};
+use surge_protocol::{Message, Output};
 
 use crate::network::{Network, TestNode, WRITE_LATENCY};
 

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use surge_consensus::Header;
-use surge_protocol::{Object, ObjectKey};
+use surge_core::{Object, ObjectKey};
 
 use crate::error::Result;
 use crate::reader::Reader;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashSet};
 use std::io::Write;
 
 use surge_consensus::{Height, StakeSnapshot};
+use surge_core::ObjectKey;
 use surge_crypto::codec;
-use surge_protocol::ObjectKey;
 
 use super::{Frame, KEYSPACE_NUMBERS};
 use crate::Database;

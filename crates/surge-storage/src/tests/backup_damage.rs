@@ -1,8 +1,8 @@
 //! Backups of a store with a damaged or missing value.
 
 use surge_consensus::Height;
+use surge_core::{NO_EXPIRY_SLOT, ObjectKey, Store};
 use surge_crypto::codec;
-use surge_protocol::{NO_EXPIRY_SLOT, ObjectKey, Store};
 
 use super::*;
 use crate::{StorageError, restore_backup};

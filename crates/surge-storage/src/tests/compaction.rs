@@ -2,8 +2,8 @@
 
 use fjall::{AbstractTree, Keyspace};
 use surge_consensus::BlockHash;
+use surge_core::ObjectKey;
 use surge_crypto::{Hash32, codec};
-use surge_protocol::ObjectKey;
 
 use super::*;
 use crate::StorageError;

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use surge_protocol::{ObjectKey, Store};
+use surge_core::{ObjectKey, Store};
 
 use super::*;
 use crate::StorageError;

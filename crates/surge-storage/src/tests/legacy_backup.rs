@@ -53,7 +53,7 @@ fn restore_derives_a_missing_spend_from_its_block() {
         let directory = restore_without_frame(&fixture, &parent.id().0.0[12..]).unwrap();
         let (database, _) = open_database(&fixture.network, directory.path());
         let actual = database.read().unwrap().find_spenders(&parent.id(), 0, 2);
-        let expected = surge_protocol::TransactionLocation { height: 3, index };
+        let expected = surge_core::TransactionLocation { height: 3, index };
         assert_eq!(actual.unwrap(), [(0, expected)]);
     }
 }

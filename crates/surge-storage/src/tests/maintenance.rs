@@ -1,6 +1,6 @@
 //! Pruning, backup and restore.
 
-use surge_protocol::{ObjectKey, Store};
+use surge_core::{ObjectKey, Store};
 
 use super::*;
 use crate::{HistoryIndex, IndexedBlock, StorageError, restore_backup};

@@ -22,10 +22,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use surge_consensus::testing::{BlockContent, TestNetwork};
 use surge_consensus::{AppliedBlock, ChainRule, EbData};
-use surge_ledger::{Slot, VerifiedTransaction};
-use surge_protocol::{
+use surge_core::{
     AdmissionStatus, Expiry, Object, Record, RecoveredState, SignedKind, testing::create_admission,
 };
+use surge_ledger::{Slot, VerifiedTransaction};
 use tempfile::TempDir;
 
 use crate::Database;

@@ -1,7 +1,7 @@
 //! What each record does, before and after a restart.
 
 use surge_consensus::CheckpointCertificate;
-use surge_protocol::{ObjectKey, Store, TransactionLocation, testing::create_finality_proof};
+use surge_core::{ObjectKey, Store, TransactionLocation, testing::create_finality_proof};
 
 use super::*;
 use crate::StorageError;
@@ -204,12 +204,12 @@ fn admission_ends_confirmed_or_finally_expired() {
 fn an_expiry_with_conditions_instead_of_bytes_is_resumed_until_it_is_final() {
     let mut fixture = Fixture::new();
     let payment = fixture.network.create_payment(0);
-    fixture.write_durably(&[Record::Admission(surge_protocol::Admission {
+    fixture.write_durably(&[Record::Admission(surge_core::Admission {
         id: payment.id(),
         admitted_slot: 1,
         status: create_expiry(false),
         bytes: Default::default(),
-        conditions: Some(Box::new(surge_protocol::ValidityConditions {
+        conditions: Some(Box::new(surge_core::ValidityConditions {
             dependencies: payment.inputs().to_vec(),
             ttl: Some(7),
             fee: payment.fee(),
@@ -230,7 +230,7 @@ fn an_expiry_without_bytes_keeps_its_status_but_is_not_resumed() {
     let mut fixture = Fixture::new();
     let payment = fixture.network.create_payment(0);
     fixture.write_durably(&[create_admission(&payment, AdmissionStatus::Pending)]);
-    fixture.write_durably(&[Record::Admission(surge_protocol::Admission {
+    fixture.write_durably(&[Record::Admission(surge_core::Admission {
         id: payment.id(),
         admitted_slot: 1,
         status: create_expiry(false),
@@ -284,7 +284,7 @@ fn backfilled_objects_and_heights_survive_confirmations_and_a_restart() {
         .create_bundle(0, &fixture.create_payments(0..1))
         .bundle
         .clone();
-    for expiry_slot in [2_000, surge_protocol::NO_EXPIRY_SLOT, 2_001] {
+    for expiry_slot in [2_000, surge_core::NO_EXPIRY_SLOT, 2_001] {
         let object = Object::Bundle(bundle.clone());
         fixture.write_durably(&[
             Record::Object {
@@ -385,7 +385,7 @@ fn final_expiry_is_added_before_its_open_admission_is_removed() {
     let transaction = fixture.network.create_payment(0);
     fixture.write_durably(&[create_admission(&transaction, AdmissionStatus::Pending)]);
     let (reason, is_final) = (String::new(), true);
-    let status = AdmissionStatus::Expired(surge_protocol::Expiry { reason, is_final });
+    let status = AdmissionStatus::Expired(surge_core::Expiry { reason, is_final });
     fixture
         .database
         .write(&[create_admission(&transaction, status)])

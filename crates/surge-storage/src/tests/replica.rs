@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use surge_protocol::Store;
+use surge_core::Store;
 
 use super::*;
 

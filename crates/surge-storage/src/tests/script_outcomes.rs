@@ -1,6 +1,6 @@
 //! Pruning of a block without stored script outcomes whose bundle cannot be read.
 
-use surge_protocol::{NO_EXPIRY_SLOT, ObjectKey};
+use surge_core::{NO_EXPIRY_SLOT, ObjectKey};
 
 use super::*;
 use crate::schema::Prefix;

@@ -2,11 +2,11 @@
 
 use itertools::Itertools;
 use surge_consensus::{Checkpoint, CheckpointCertificate, CheckpointLink, EpochProof, VoteSubject};
-use surge_crypto::codec;
-use surge_ledger::{OutputChunk, get_position};
-use surge_protocol::{
+use surge_core::{
     BlockData, ChunkKey, SnapshotImport, Store, UnlinkedHistory, testing::create_snapshot_import,
 };
+use surge_crypto::codec;
+use surge_ledger::{OutputChunk, get_position};
 
 use super::*;
 

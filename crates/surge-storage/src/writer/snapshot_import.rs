@@ -2,8 +2,8 @@
 
 use itertools::Itertools;
 use surge_consensus::{BlockLink, TransactionTree};
+use surge_core::{BlockData, ConfirmedEb, SnapshotImport};
 use surge_crypto::codec;
-use surge_protocol::{BlockData, ConfirmedEb, SnapshotImport};
 
 use super::{BatchBuilder, store_summary};
 use crate::error::Result;

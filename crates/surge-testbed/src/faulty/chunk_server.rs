@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use indexmap::IndexMap;
 use surge_consensus::BODY_CHUNK_BYTES;
+use surge_core::{ObjectKey, PeerId, Priority};
 use surge_crypto::Hash32;
 use surge_protocol::{
-    Event, Message, ObjectKey, PeerId, Priority,
+    Event, Message,
     diffusion::{ChunkMessage, DiffusionMessage},
 };
 

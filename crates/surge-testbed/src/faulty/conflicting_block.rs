@@ -5,8 +5,9 @@
 use bytes::Bytes;
 use indexmap::IndexMap;
 use surge_consensus::{BlockBody, BundleHash, EbCommit};
+use surge_core::{Object, Record};
 use surge_ledger::{BatchContext, Lane, Slot, verify_transactions};
-use surge_protocol::{Event, JobResult, Object, Output, Record, production::Draft};
+use surge_protocol::{Event, JobResult, Output, production::Draft};
 
 use super::{Behavior, Context};
 

@@ -10,9 +10,10 @@ use rand_chacha::ChaCha8Rng;
 use surge_consensus::{
     Anchor, ChainConfig, EbHash, EbProposal, EbReference, Header, NodeKeys, Timestamp, Timing,
 };
+use surge_core::{BranchView, ChainView, PeerId, Priority};
 use surge_crypto::Hash32;
 use surge_protocol::{
-    BranchView, ChainView, Event, Message, Notification, Output, PeerId, Priority,
+    Event, Message, Notification, Output,
     diffusion::{BundleOffer, DiffusionMessage, ShortId},
 };
 

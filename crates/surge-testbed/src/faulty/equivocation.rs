@@ -6,9 +6,10 @@ use rand::Rng;
 use surge_consensus::{
     Announcement, BlockBody, EbData, EbProposal, FollowUp, Header, HeaderDraft, Timestamp,
 };
+use surge_core::{ObjectKey, PeerId, Priority};
 use surge_protocol::{
-    Event, JobResult, Message, ObjectKey, Output, PeerId, Priority, chain::ChainMessage,
-    endorsement::EndorsementMessage, production::Draft,
+    Event, JobResult, Message, Output, chain::ChainMessage, endorsement::EndorsementMessage,
+    production::Draft,
 };
 
 use super::{Behavior, Context, chunk_server::ChunkServer};

@@ -8,10 +8,11 @@ use std::{
 
 use rand::Rng;
 use surge_consensus::{BlockHash, EbHash, Timestamp};
+use surge_core::{ChainPoint, PeerId, Priority};
 use surge_crypto::Hash32;
 use surge_ledger::WriteSetForm;
 use surge_protocol::{
-    ChainPoint, Event, Message, Output, PeerId, Priority,
+    Event, Message, Output,
     chain::ChainMessage,
     clock::ClockMessage,
     diffusion::{BundleOffer, DiffusionMessage, SegmentKey},

@@ -11,10 +11,9 @@ use rand::Rng;
 use surge_consensus::{
     Bundle, BundleHash, EbHash, MAX_BUNDLE_BYTES, Manifest, NodeKeys, Timestamp,
 };
+use surge_core::{Object, Record};
 use surge_ledger::{PoolId, Slot, Work};
-use surge_protocol::{
-    Event, Message, Notification, Object, Output, Record, diffusion::DiffusionMessage,
-};
+use surge_protocol::{Event, Message, Notification, Output, diffusion::DiffusionMessage};
 
 use super::{
     Behavior, Context, get_draft,

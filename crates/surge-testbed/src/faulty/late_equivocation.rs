@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use rand::{Rng, seq::IteratorRandom};
 use surge_consensus::Timestamp;
+use surge_core::PeerId;
 use surge_protocol::{
-    Event, Message, Output, PeerId, chain::ChainMessage, endorsement::EndorsementMessage,
+    Event, Message, Output, chain::ChainMessage, endorsement::EndorsementMessage,
 };
 
 use super::{

@@ -25,8 +25,9 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use indexmap::IndexMap;
 use surge_consensus::{ChainConfig, NodeKeys, Timestamp};
+use surge_core::Metric;
 use surge_ledger::PoolId;
-use surge_protocol::{Event, JobResult, Metric, Node, Output, StateMachine, production::Draft};
+use surge_protocol::{Event, JobResult, Node, Output, StateMachine, production::Draft};
 
 pub(crate) use self::unseen::list_genesis_outputs;
 use self::{

@@ -11,11 +11,10 @@ use surge_consensus::{
     BlockBody, BlockHash, Header, HeaderDraft, LeaderProof, PoolKeys, TieRank, Timing,
     evaluate_leadership,
 };
+use surge_core::{ObjectKey, PeerId, Priority};
 use surge_crypto::vrf;
 use surge_ledger::Slot;
-use surge_protocol::{
-    Event, Message, Notification, ObjectKey, Output, PeerId, Priority, chain::ChainMessage,
-};
+use surge_protocol::{Event, Message, Notification, Output, chain::ChainMessage};
 
 use super::{Behavior, Context, chunk_server::ChunkServer};
 

@@ -8,10 +8,11 @@ use rand::{Rng, seq::IteratorRandom};
 use surge_consensus::{
     Anchor, Announcement, AnnouncementId, Bundle, FollowUp, Timestamp, Vote, VoteSubject,
 };
+use surge_core::{Priority, Record};
 use surge_crypto::{Hash32, ed25519};
 use surge_ledger::{Address, OutputReference, TransactionBuilder, TransactionId, Value};
 use surge_protocol::{
-    Event, Message, Notification, Output, Priority, Record,
+    Event, Message, Notification, Output,
     diffusion::{BundleOffer, DiffusionMessage, ShortId},
     endorsement::EndorsementMessage,
     votes::VoteMessage,

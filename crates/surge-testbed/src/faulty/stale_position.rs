@@ -9,10 +9,10 @@ use surge_consensus::{
     Announcement, AnnouncementId, CommittedEb, EbCommit, EbProposal, FollowUp, Timestamp, budget,
     testing::select_bundles,
 };
+use surge_core::Priority;
 use surge_ledger::Work;
 use surge_protocol::{
-    Event, JobResult, Notification, Output, Priority, endorsement::EndorsementMessage,
-    production::Draft,
+    Event, JobResult, Notification, Output, endorsement::EndorsementMessage, production::Draft,
 };
 
 use super::{

@@ -7,8 +7,9 @@ use std::{
 
 use rand::Rng;
 use surge_consensus::{BlockHash, EbHash, Timestamp};
+use surge_core::ObjectKey;
 use surge_protocol::{
-    Event, JobResult, Message, ObjectKey, Output,
+    Event, JobResult, Message, Output,
     chain::ChainMessage,
     diffusion::{ChunkMessage, DiffusionMessage},
     production::Draft,

@@ -116,7 +116,7 @@ impl Default for NetworkSettings {
             stake_distribution: StakeDistribution::Uniform,
             stake_zipf_exponent: 0.4,
             target_peer_count: 12,
-            snapshot_threshold_s: surge_protocol::DEFAULT_SNAPSHOT_THRESHOLD.as_secs(),
+            snapshot_threshold_s: surge_core::DEFAULT_SNAPSHOT_THRESHOLD.as_secs(),
             retained_block_count: None,
             archive_node_count: 1,
             node_regions: Vec::new(),

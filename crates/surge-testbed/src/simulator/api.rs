@@ -7,11 +7,9 @@ use std::{
 
 use surge_api::cursor::{Cursor, CursorSource, CursorStep};
 use surge_consensus::{AppliedBlock, BlockHash, Timestamp};
+use surge_core::{ChainView, Expiry, Readiness, Store, SubmissionId, TransactionLocation};
 use surge_ledger::TransactionId;
-use surge_protocol::{
-    ChainView, Expiry, Readiness, Store, SubmissionId, TransactionLocation,
-    mempool::{TransactionState, get_transaction_state},
-};
+use surge_mempool::{TransactionState, get_transaction_state};
 
 use super::{
     archive::Archive,

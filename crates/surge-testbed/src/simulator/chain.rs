@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use surge_api::types::BlockObjects;
 use surge_consensus::{AppliedBlock, AppliedEb, BlockBody, Header, ValidatedEb, VoidBody};
+use surge_core::{Object, ObjectKey};
 use surge_ledger::ProtocolVersion;
-use surge_protocol::{Object, ObjectKey};
 
 use super::archive::Archive;
 

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use surge_protocol::{Event, Object, Record};
+use surge_core::{Object, Record};
+use surge_protocol::Event;
 
 /// Waking a thread, with the cache misses that follow.
 pub const CONTEXT_SWITCH: Duration = Duration::from_micros(20);

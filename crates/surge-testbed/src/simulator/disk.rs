@@ -12,13 +12,13 @@ use surge_consensus::{
     AnnouncementId, AppliedBlock, BlockHash, BlockLink, CheckpointCertificate, EpochSummary,
     Header, Height, ValidatedEb,
 };
-use surge_crypto::{Hash32, codec};
-use surge_ledger::{Epoch, OutputHashes, OutputSet, Slot, TransactionId};
-use surge_protocol::{
+use surge_core::{
     Admission, BlockData, ChunkKey, ConfirmedBlock, HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey,
     ReadResult, Record, RecoveredState, SnapshotImport, Store, TransactionLocation,
     load_staged_outputs, testing::SnapshotRecords,
 };
+use surge_crypto::{Hash32, codec};
+use surge_ledger::{Epoch, OutputHashes, OutputSet, Slot, TransactionId};
 
 use super::archive::{Archive, ObjectIndex};
 

@@ -3,7 +3,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use surge_consensus::Timestamp;
-use surge_protocol::{Record, WriteTicket, finality::SigningRecord, get_sync_interval};
+use surge_core::{Record, WriteTicket, get_sync_interval};
+use surge_protocol::finality::SigningRecord;
 
 use super::{cost, event_queue::NEVER};
 

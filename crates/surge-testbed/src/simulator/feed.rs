@@ -3,11 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use surge_consensus::ChainConfig;
+use surge_core::ChainView;
 use surge_ledger::{Address, Output, Slot};
-use surge_protocol::{
-    ChainView,
-    mempool::{FeedEvent, PendingChange, PendingFeed, PendingView},
-};
+use surge_mempool::{FeedEvent, PendingChange, PendingFeed, PendingView};
 
 use crate::workload::MarketEvent;
 

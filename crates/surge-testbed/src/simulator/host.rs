@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::{BlockHash, Timestamp};
+use surge_core::{ChainView, SubmissionId};
 use surge_crypto::Hash32;
-use surge_protocol::{ChainView, SubmissionId, finality::SigningRecord};
+use surge_protocol::finality::SigningRecord;
 
 use super::{
     audit::SigningAudit,
@@ -31,7 +32,7 @@ pub enum Observation {
     Paused,
     Resumed,
     ChainChanged(Arc<ChainView>),
-    ReadinessChanged(surge_protocol::Readiness),
+    ReadinessChanged(surge_core::Readiness),
     BlockAdopted(BlockHash),
     EbProgressed(EbEvent),
     BackfillChanged(u64),

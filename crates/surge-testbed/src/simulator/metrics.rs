@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use surge_protocol::Metric;
+use surge_core::Metric;
 
 type MetricKey = (&'static str, Option<(&'static str, String)>);
 

@@ -6,11 +6,15 @@ use bytes::Bytes;
 use rand::Rng;
 use surge_api::ApiError;
 use surge_consensus::Timestamp;
+use surge_core::{
+    ClientKey, NodeSettings, Record, SubmissionId, SubmitError, TICK_INTERVAL, WorkerPool,
+    WriteTicket,
+};
 use surge_ledger::{VerifiedTransaction, verify_transactions};
+use surge_mempool::FeeFloor;
 use surge_protocol::{
-    ClientKey, Event, InputQueue, Job, JobResult, Node, NodeSettings, Notification, Output, Record,
-    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WorkerPool, WriteTicket,
-    compute_tick_pause, finality::SigningRecord, mempool::FeeFloor,
+    Event, InputQueue, Job, JobResult, Node, Notification, Output, StateMachine,
+    compute_tick_pause, finality::SigningRecord,
 };
 
 use super::{

@@ -8,9 +8,10 @@ use std::{
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use surge_consensus::Timestamp;
+use surge_core::{Record, SignedKind, Store};
 use surge_crypto::{Hash32, codec};
 use surge_protocol::{
-    Job, JobContext, JobResult, Record, SignedKind, Store,
+    Job, JobContext, JobResult,
     votes::{VoteCache, VoteMessage},
 };
 

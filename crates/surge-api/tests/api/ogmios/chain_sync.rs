@@ -1,5 +1,5 @@
+use surge_core::{BlockData, Problem, testing::create_snapshot_import};
 use surge_ledger::{Credential, Metadatum, NativeScript, StakeAction};
-use surge_protocol::{BlockData, Problem, testing::create_snapshot_import};
 
 use super::*;
 

@@ -243,7 +243,7 @@ async fn a_foreign_page_reads_the_chain_and_the_health() {
         [&health["is_healthy"], &health["networkSynchronization"]],
         [&json!(true), &json!(1.0)]
     );
-    fixture.set_problems([surge_protocol::Problem::CatchingUp]);
+    fixture.set_problems([surge_core::Problem::CatchingUp]);
     let health = fixture.get_json("/health").await;
     assert_eq!(
         [&health["is_healthy"], &health["lastTipUpdate"]],

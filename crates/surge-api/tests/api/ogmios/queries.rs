@@ -225,7 +225,7 @@ async fn a_mempool_snapshot_is_constant_and_the_next_one_differs() {
 #[tokio::test]
 async fn a_fee_limit_adds_the_price_to_the_parameters() {
     let fixture = Fixture::start().await;
-    let surplus = surge_protocol::Metric::new("mempool_surplus_per_byte", "", 1_000);
+    let surplus = surge_core::Metric::new("mempool_surplus_per_byte", "", 1_000);
     fixture.metrics.set_protocol_metrics(vec![surplus]);
     let method = "queryLedgerState/protocolParameters";
     for (prefix, expected) in [

@@ -1,5 +1,5 @@
+use surge_core::SubmitError;
 use surge_ledger::{PlutusError, StakeError, TransactionError};
-use surge_protocol::SubmitError;
 
 use super::*;
 

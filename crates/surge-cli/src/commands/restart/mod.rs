@@ -7,9 +7,9 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use surge_consensus::{Certificate, ChainConfig, RestartStatement, SignedRestart, Timestamp, Vote};
+use surge_core::EraError;
 use surge_crypto::bls;
 use surge_node::{PUBLIC_FILE_MODE, get_time, read_json, read_keys};
-use surge_protocol::finality::EraError;
 
 use super::operator::create_json;
 use files::{RestartFile, SignatureFile};

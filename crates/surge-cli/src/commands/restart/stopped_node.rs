@@ -15,11 +15,9 @@ use surge_consensus::{
     AppliedBlock, BlockHash, ChainConfig, Checkpoint, Committee, Genesis, Height, RestartError,
     RestartStatement,
 };
+use surge_core::{ChainPoint, EraError, RecoveredState, Store};
 use surge_node::{NodeConfig, SigningRecordFile, read_json};
-use surge_protocol::{
-    ChainPoint, RecoveredState, Store,
-    finality::{EraError, SigningRecord},
-};
+use surge_protocol::finality::SigningRecord;
 use surge_storage::{Database, StorageError, lock_directory};
 
 pub struct StoppedNode {

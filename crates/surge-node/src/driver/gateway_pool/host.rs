@@ -18,15 +18,14 @@ use futures_util::{
 };
 use parking_lot::Mutex;
 use surge_api::{ApiError, NodeView};
+use surge_core::{ClientKey, Problem, SubmissionId, SubmitError};
 use surge_crypto::{Hash32, codec};
 use surge_gateway_pool::{
     ChainPosition, Decision, Host, HostStatus, Member, Refusal, Submission, SubmitFailure,
 };
 use surge_ledger::{OutputReference, VerifiedTransaction, restore_transaction};
-use surge_protocol::{
-    ClientKey, Event, Problem, SubmissionId, SubmitError,
-    mempool::{GatewayPoolEvent, PoolChange, is_chainable},
-};
+use surge_mempool::{GatewayPoolEvent, PoolChange, is_chainable};
+use surge_protocol::Event;
 use surge_storage::AdmissionCursor;
 use tokio::sync::{mpsc, oneshot, watch};
 

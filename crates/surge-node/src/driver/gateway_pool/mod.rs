@@ -10,7 +10,8 @@ use futures_util::{FutureExt, future::BoxFuture};
 use surge_api::{ApiState, GatewayPool, Submission};
 use surge_crypto::{Hash32, ed25519};
 use surge_gateway_pool::{LogFiles, Member, MemberConfig};
-use surge_protocol::{Event, mempool::GatewayPoolEvent};
+use surge_mempool::GatewayPoolEvent;
+use surge_protocol::Event;
 use tokio::{
     runtime::{Builder, Handle},
     sync::{mpsc, oneshot},

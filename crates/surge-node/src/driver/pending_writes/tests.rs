@@ -1,4 +1,4 @@
-use surge_protocol::{Admission, AdmissionStatus};
+use surge_core::{Admission, AdmissionStatus};
 
 use super::*;
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use rand::seq::IndexedRandom;
-use surge_protocol::{PeerId, PeerInfo, Priority};
+use surge_core::{PeerId, PeerInfo, Priority};
 
 use super::{BUNDLE_BYTES, create_link, loopback::Host};
 use crate::{

@@ -12,8 +12,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use surge_core::{PeerId, PeerInfo, Priority};
 use surge_crypto::Hash32;
-use surge_protocol::{PeerId, PeerInfo, Priority};
 
 use super::{LINK_BYTES_PER_S, create_link, create_transport};
 use crate::{

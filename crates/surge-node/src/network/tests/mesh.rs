@@ -6,8 +6,8 @@ use std::{
 };
 
 use bytes::Bytes;
+use surge_core::{PeerId, PeerInfo, Priority};
 use surge_crypto::Hash32;
-use surge_protocol::{PeerId, PeerInfo, Priority};
 
 use super::create_transport;
 use crate::{

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use surge_protocol::Priority;
+use surge_core::Priority;
 
 use super::{create_link, loopback::Host};
 use crate::{

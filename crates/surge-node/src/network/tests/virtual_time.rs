@@ -1,7 +1,7 @@
 use std::time::Duration;
 
+use surge_core::{MAX_MESSAGE_BYTES, Priority};
 use surge_crypto::Hash32;
-use surge_protocol::{MAX_MESSAGE_BYTES, Priority};
 
 use super::{
     BUNDLE_BYTES, create_key, create_link,

@@ -4,10 +4,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use surge_consensus::Timestamp;
+use surge_core::{ENTRY_OVERHEAD_BYTES, ObjectKey};
 
-use crate::diffusion::{ENTRY_OVERHEAD_BYTES, SERVICE_RETENTION};
+use crate::diffusion::ChunkMessage;
+use crate::diffusion::SERVICE_RETENTION;
 use crate::requests::PeerIndex;
-use crate::{ObjectKey, diffusion::ChunkMessage};
 
 /// Most bytes held per peer. A further message replaces the oldest.
 const MAX_BYTES_PER_PEER: usize = 192_000;

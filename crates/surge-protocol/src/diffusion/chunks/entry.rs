@@ -4,17 +4,17 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use surge_consensus::{BODY_CHUNK_BYTES, Header, Timestamp};
+use surge_core::{Object, ObjectKey, Priority, TokenBucket};
 use surge_ledger::Slot;
 
 use super::{BodyOutline, OutlineContext, jobs::create_decode_job, transfer::Transfer};
 use crate::requests::{Mesh, PeerIndex, PeerSet, RequestScheduler};
 use crate::{
-    Effects, Object, ObjectKey, Priority,
+    Effects,
     diffusion::{
         ChunkMessage, SAMPLE_PEER_COUNT, SERVICE_RETENTION, cache::BundleCache,
         writer::ObjectWriter,
     },
-    token_bucket::TokenBucket,
 };
 
 /// Delay between queries for one object. It grows by this much with each query, up to the request timeout.

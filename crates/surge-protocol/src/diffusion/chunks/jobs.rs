@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use surge_consensus::{BODY_CHUNK_BYTES, BlockBody, Manifest};
+use surge_core::{JobPriority, Object, ObjectKey, PeerId, cost};
 
-use crate::{Job, JobPriority, Object, ObjectKey, PeerId, cost, diffusion::DiffusionJobResult};
+use crate::{Job, diffusion::DiffusionJobResult};
 
 pub(super) fn create_read_job(key: ObjectKey, requester: Option<PeerId>) -> Job {
     let priority = if requester.is_some() {

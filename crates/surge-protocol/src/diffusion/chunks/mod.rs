@@ -24,14 +24,16 @@ use self::{
     transfer::{ChunkVerdict, MAX_REQUESTED_CHUNKS},
 };
 pub(super) use self::{entry::ObjectDemand, push::subscribe_to_stripes};
+use surge_core::{ChainView, Object, ObjectKey, PeerId, Priority, TokenBucket};
+
 use super::{
     ChunkMessage, DiffusionMessage, SERVICE_RETENTION, cache::BundleCache,
     server::FAILED_READ_CHARGE_BYTES, writer::ObjectWriter,
 };
+use crate::Effects;
 use crate::requests::{
     MAX_PENDING_REQUESTS, Mesh, PeerIndex, RequestKey, RequestScheduler, create_allowance,
 };
-use crate::{ChainView, Effects, Object, ObjectKey, PeerId, Priority, token_bucket::TokenBucket};
 
 /// Share of the downlink, and its burst in seconds, with which manifests may overtake bundles.
 const MANIFEST_LINK_SHARE: (u64, u64) = (10, 2);

@@ -6,10 +6,12 @@
 
 use std::cmp::Reverse;
 
+use surge_core::{ObjectKey, Priority};
+
 use super::transfer::{Restoration, Transfer};
 use crate::requests::{Mesh, Peer, PeerIndex, PeerSet};
 use crate::{
-    Effects, ObjectKey, Priority,
+    Effects,
     diffusion::{DiffusionMessage, SAMPLE_PEER_COUNT},
 };
 

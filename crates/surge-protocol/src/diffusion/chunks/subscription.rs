@@ -5,10 +5,11 @@
 //! Offers and requests go on beside it, so a faulty peer on the path delays nothing.
 
 use surge_consensus::{BODY_CHUNK_BYTES, EbReference};
+use surge_core::{ObjectKey, Priority};
 
 use super::{ChunkExchange, transfer::Transfer};
 use crate::{
-    Effects, ObjectKey, Priority,
+    Effects,
     diffusion::ChunkMessage,
     requests::{Mesh, PeerIndex},
 };

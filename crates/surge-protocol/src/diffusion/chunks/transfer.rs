@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::seq::SliceRandom;
 use surge_consensus::{BODY_CHUNK_BYTES, BlockBody, Header, Timestamp};
+use surge_core::{ObjectKey, Priority};
 use surge_crypto::Hash32;
 
 use crate::requests::{Mesh, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler};
 use crate::{
-    Effects, ObjectKey, Priority,
+    Effects,
     diffusion::{
         BodyOutline, ChunkMessage, DiffusionMessage, SAMPLE_PEER_COUNT, cache::BundleCache,
     },

@@ -8,11 +8,12 @@ use rand::Rng;
 use surge_consensus::{
     BundleHash, EbData, EbReference, MAX_BUNDLE_BYTES, Manifest, VerifiedBundle,
 };
+use surge_core::{JobPriority, Object, ObjectKey, Priority, cost, restore_bundle};
 use surge_ledger::Slot;
 
 use super::{Downloader, sources::Sources, write_sets::WriteSetDownload};
 use crate::diffusion::{DiffusionEvent, DiffusionJobResult, EbStatus, ShortId};
-use crate::{Effects, Job, JobPriority, Object, ObjectKey, Priority, cost, store::restore_bundle};
+use crate::{Effects, Job};
 
 type BundleSizes = IndexMap<BundleHash, u32, RandomState>;
 

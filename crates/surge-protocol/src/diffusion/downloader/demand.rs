@@ -3,18 +3,19 @@
 use std::{collections::BTreeMap, mem};
 
 use surge_consensus::{BlockBody, EbData, EbReference, Header};
+use surge_core::{ChainView, Object, ObjectKey, Priority};
 use surge_ledger::Slot;
 
 use super::{
     Downloader,
     assembly::{Assembly, AssemblyState},
 };
+use crate::Effects;
 use crate::diffusion::{
     BodyOutline, DiffusionEvent, SnapshotDemand,
     chunks::{ObjectDemand, OutlineContext},
 };
 use crate::requests::{Mesh, RequestScheduler};
-use crate::{ChainView, Effects, Object, ObjectKey, Priority};
 
 /// The objects that the node needs, most urgent first. The order ranks this node's downlink; each
 /// priority ranks the uplink of the peer that is asked.

@@ -22,15 +22,17 @@ use self::assembly::{Assembly, AssemblyState};
 pub use self::demand::{Demand, EbDemand};
 use self::speculation::SpeculationAllowance;
 pub(super) use self::write_sets::WRITE_SET_SIZE_RATIO;
+use surge_core::{Object, ObjectKey, Priority};
+
 use self::write_sets::WriteSetSizes;
 use super::{
     DiffusionEvent, DiffusionMessage, EbStatus, cache::BundleCache, chunks::ChunkExchange,
     verification::may_fetch, writer::ObjectWriter,
 };
+use crate::Effects;
 use crate::requests::{
     MAX_PENDING_REQUESTS, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler,
 };
-use crate::{Effects, Object, ObjectKey, Priority};
 
 #[derive(Debug)]
 pub(super) struct Downloader {

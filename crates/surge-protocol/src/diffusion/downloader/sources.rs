@@ -9,8 +9,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use surge_consensus::Timestamp;
+use surge_core::Priority;
 
-use crate::Priority;
 use crate::requests::{PeerIndex, PeerSet, Request, RequestKey};
 
 #[derive(Debug, Default)]

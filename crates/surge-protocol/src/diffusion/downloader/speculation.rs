@@ -2,8 +2,7 @@
 //! probes for those of uncertified ones. Gossip also fetches what peers offer of them.
 
 use surge_consensus::Timestamp;
-
-use crate::token_bucket::TokenBucket;
+use surge_core::TokenBucket;
 
 /// A twentieth of the downlink, plus what other bundles leave of one half.
 #[derive(Debug)]

@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use rand::seq::SliceRandom;
 use surge_consensus::{Bundle, BundleHash, EbHash, EbReference, EbWriteSet, Manifest, Timestamp};
+use surge_core::{PeerId, Priority};
 use surge_ledger::{WriteSetForm, WriteSetSegment};
 
 use super::{
@@ -15,9 +16,9 @@ use super::{
     assembly::{Assembly, AssemblyState},
     sources::Sources,
 };
+use crate::Effects;
 use crate::diffusion::{DiffusionEvent, DiffusionMessage, SegmentKey};
 use crate::requests::{Mesh, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler};
-use crate::{Effects, PeerId, Priority};
 
 /// A node is far behind once it lacks certified bundles for this much link time.
 const MIN_BACKLOG: Duration = Duration::from_secs(2);

@@ -9,6 +9,7 @@ mod subscriptions;
 use std::{mem, time::Duration};
 
 use surge_consensus::{Bundle, MAX_BUNDLE_BYTES, Timestamp};
+use surge_core::{Priority, TICK_INTERVAL, TokenBucket};
 
 use self::{
     offers::OfferTable, publishing::Publisher, subscribers::Subscribers,
@@ -19,7 +20,7 @@ use crate::requests::{
     Mesh, Peer, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler, create_allowance,
     read_clock,
 };
-use crate::{Effects, Priority, TICK_INTERVAL, peers::MAX_PEERS, token_bucket::TokenBucket};
+use crate::{Effects, peers::MAX_PEERS};
 
 /// The least queue delay that a gateway advertises, so that its peers ask others first.
 const GATEWAY_QUEUE_DELAY: Duration = Duration::from_secs(1);

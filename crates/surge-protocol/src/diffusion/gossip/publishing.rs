@@ -6,12 +6,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use surge_consensus::{Bundle, Timestamp};
+use surge_core::{Priority, TokenBucket};
 use surge_crypto::ed25519;
 
 use super::queue_offers;
+use crate::Effects;
 use crate::diffusion::{DiffusionMessage, SAMPLE_PEER_COUNT, ShortId};
 use crate::requests::{Mesh, Peer, PeerIndex, PeerSet, SPECULATIVE_LINK_SHARE, create_allowance};
-use crate::{Effects, Priority, token_bucket::TokenBucket};
 
 /// More than one copy is pushed only while all pushes use less than this share of the uplink.
 const PUSH_LINK_DIVISOR: u64 = 2;

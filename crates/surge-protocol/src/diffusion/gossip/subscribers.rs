@@ -9,12 +9,13 @@ use std::{
 };
 
 use surge_consensus::{Bundle, MAX_BUNDLE_BYTES, Timestamp};
+use surge_core::{Priority, TokenBucket};
 
+use crate::Effects;
 use crate::diffusion::{
     BundleOffer, DiffusionMessage, OriginHint, ShortId, SubscriptionChange, origins::Origins,
 };
 use crate::requests::{Mesh, PeerIndex, PeerSet};
-use crate::{Effects, Priority, token_bucket::TokenBucket};
 
 /// Beyond this uplink queue, bundles are offered.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);

@@ -11,10 +11,11 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use rand::Rng;
 use surge_consensus::Timestamp;
+use surge_core::WireVersion;
 
 use crate::diffusion::{BundleOffer, OriginHint, ShortId, SubscriptionChange};
 use crate::requests::{Mesh, PeerIndex, PeerSet};
-use crate::{Effects, WireVersion, peers::MAX_PEERS};
+use crate::{Effects, peers::MAX_PEERS};
 
 /// Time from the first offer of a bundle until it is requested, although its origin has a source.
 const PUSH_TIMEOUT: Duration = Duration::from_millis(400);

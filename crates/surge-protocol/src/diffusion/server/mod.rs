@@ -4,6 +4,7 @@ mod segment_cache;
 
 use bytes::Bytes;
 use surge_consensus::{Bundle, BundleHash};
+use surge_core::{JobPriority, Object, ObjectKey, PeerId, Priority, Store, cost};
 use surge_ledger::{WriteSetForm, encode_write_set, restore_transaction};
 
 use self::segment_cache::SegmentCache;
@@ -12,9 +13,7 @@ use super::{
     downloader::Downloader,
 };
 use crate::requests::{MAX_PENDING_REQUESTS, Mesh, PeerIndex};
-use crate::{
-    Effects, Job, JobContext, JobPriority, Object, ObjectKey, PeerId, Priority, Store, cost,
-};
+use crate::{Effects, Job, JobContext};
 
 /// Charged to a peer's overhead allowance for each disk read that finds nothing.
 pub(super) const FAILED_READ_CHARGE_BYTES: u64 = 128;

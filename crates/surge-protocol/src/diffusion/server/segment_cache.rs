@@ -8,11 +8,9 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use foldhash::HashMap;
 use surge_consensus::Timestamp;
+use surge_core::{ENTRY_OVERHEAD_BYTES, PeerId};
 
-use crate::{
-    Effects, PeerId,
-    diffusion::{ENTRY_OVERHEAD_BYTES, SegmentKey},
-};
+use crate::{Effects, diffusion::SegmentKey};
 
 const RETENTION: Duration = Duration::from_secs(60);
 

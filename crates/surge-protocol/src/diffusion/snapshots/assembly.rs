@@ -7,10 +7,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use surge_consensus::{AppliedBlock, ChainConfig, ChainSummary, Height};
+use surge_core::{ChunkKey, ReadError, Store};
 use surge_ledger::{OutputChunk, OutputHashes};
 
 use super::contents::{ChunkList, Snapshot};
-use crate::{ChunkKey, ReadError, Store};
 
 /// The staged chunks of earlier downloads are deleted above this multiple of the snapshot's chunks.
 const MAX_STAGED_FACTOR: usize = 2;

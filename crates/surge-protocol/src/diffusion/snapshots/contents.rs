@@ -5,11 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use surge_consensus::{AppliedBlock, Bitmap, ChainSummary};
+use surge_core::ChunkKey;
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{AddressDictionary, OutputChunk, OutputReference};
 
 use super::{PartKey, SnapshotDescriptor, SnapshotMessage};
-use crate::ChunkKey;
 
 pub(super) const PAGE_BYTES: usize = 24_000;
 /// Bounds the index to 48 MB.
@@ -186,7 +186,11 @@ impl Snapshot {
     pub(super) fn decode_index(&self) -> Result<(ChainSummary, ChunkList), String> {
         let bytes = Vec::from_iter(self.pages.iter().flatten().cloned()).concat();
         let index: SnapshotIndex = codec::decode(&bytes).map_err(|error| error.to_string())?;
-        let block = index.summary.block.header().map(crate::ChainPoint::from);
+        let block = index
+            .summary
+            .block
+            .header()
+            .map(surge_core::ChainPoint::from);
         if block != Some(self.descriptor.block) {
             Err(format!(
                 "the index describes block {block:?}; expected {:?}",

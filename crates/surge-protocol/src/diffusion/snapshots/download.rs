@@ -9,6 +9,7 @@ use bytes::Bytes;
 use indexmap::IndexMap;
 use rand::seq::SliceRandom;
 use surge_consensus::{Bitmap, Timestamp};
+use surge_core::{JobPriority, PeerId, Priority, Record, WriteTicket, cost};
 use surge_crypto::Hash32;
 use surge_ledger::OutputHashes;
 
@@ -17,7 +18,7 @@ use super::contents::{ChunkSource, PAGE_BYTES, Snapshot};
 use super::{PartKey, SnapshotExchange, SnapshotJobResult, SnapshotMessage, SnapshotStatus};
 use crate::diffusion::{Diffusion, DiffusionEvent, DiffusionMessage};
 use crate::requests::{PeerIndex, PeerSet, Request, RequestKey};
-use crate::{Effects, Job, JobPriority, PeerId, Priority, Record, WriteTicket, cost};
+use crate::{Effects, Job};
 
 /// Requests pause while this many parts wait for a worker.
 const MAX_DECODING_COUNT: usize = 64;

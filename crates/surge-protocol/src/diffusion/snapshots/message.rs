@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::Bitmap;
+use surge_core::ChainPoint;
 use surge_crypto::{Hash32, codec};
 
-use crate::ChainPoint;
 pub use crate::requests::PartKey;
 
 /// Determines all parts of a snapshot. Nothing but the restored state's hash proves it true.

@@ -21,6 +21,8 @@ use bytes::Bytes;
 use surge_consensus::{AppliedBlock, Timestamp};
 
 pub use self::message::{PartKey, SnapshotDescriptor, SnapshotMessage};
+use surge_core::{ChainPoint, PeerId, ReadResult, Record, WireVersion};
+
 use self::{
     assembly::{Assembly, ChunkStatus},
     contents::{ChunkSource, Creation, MAX_PAGE_COUNT, PAGE_BYTES, Snapshot},
@@ -28,8 +30,8 @@ use self::{
     offers::Offer,
 };
 use super::{Diffusion, DiffusionEvent, DiffusionMessage};
+use crate::Effects;
 use crate::requests::PeerIndex;
-use crate::{ChainPoint, Effects, PeerId, ReadResult, Record, WireVersion};
 
 /// Least period at which a node that needs a snapshot asks every peer for an offer.
 const QUERY_INTERVAL: Duration = Duration::from_millis(400);

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use surge_core::{ChainPoint, JobPriority, PeerId, Priority, cost};
 use surge_crypto::codec;
 use surge_ledger::OutputReference;
 
 use super::contents::{Creation, Part};
 use super::{PartKey, Snapshot, SnapshotJobResult, SnapshotMessage};
-use crate::ChainPoint;
 use crate::diffusion::{Diffusion, DiffusionMessage, server::send_replies};
 use crate::requests::PeerIndex;
-use crate::{Effects, Job, JobPriority, PeerId, Priority, cost};
+use crate::{Effects, Job};
 
 /// A query for another block replaces a snapshot of this age even while peers request its parts, so
 /// that no peer can pin an old one.

@@ -1,13 +1,11 @@
 use bytes::Bytes;
 use surge_consensus::testing::{BlockContent, ForgedBlock};
 use surge_consensus::{Header, HeaderFields};
+use surge_core::{ObjectKey, PeerId, Priority};
 use surge_crypto::Hash32;
 
 use super::{network::Network, withhold_data};
-use crate::{
-    ObjectKey, PeerId, Priority,
-    diffusion::{ChunkMessage, Demand, DiffusionMessage},
-};
+use crate::diffusion::{ChunkMessage, Demand, DiffusionMessage};
 
 /// Publishes a block at node 0, and lets the others demand its body once its chunks are under way.
 fn publish_block(network: &mut Network, transaction_count: usize) -> ForgedBlock {

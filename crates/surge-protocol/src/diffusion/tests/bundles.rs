@@ -2,10 +2,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use surge_consensus::{Bundle, VerifiedBundle};
+use surge_core::{PeerId, Priority};
 
 use super::{network::Network, withhold_data};
 use crate::{
-    Output, PeerId, Priority,
+    Output,
     diffusion::{BundleOffer, DiffusionEvent, DiffusionMessage, origins::Origins},
 };
 

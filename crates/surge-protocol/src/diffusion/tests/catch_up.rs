@@ -3,12 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{EbData, testing::select_bundles};
+use surge_core::{Object, Priority};
 
 use super::network::{Network, TestNode};
-use crate::{
-    Object, Priority,
-    diffusion::{Demand, DiffusionEvent, DiffusionMessage, EbDemand, EbStatus},
-};
+use crate::diffusion::{Demand, DiffusionEvent, DiffusionMessage, EbDemand, EbStatus};
 
 const NEAR_PEER_COUNT: usize = 16;
 const FAR_PEER: usize = NEAR_PEER_COUNT + 1;

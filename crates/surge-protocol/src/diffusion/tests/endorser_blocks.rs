@@ -4,16 +4,14 @@ use surge_consensus::{
     EbData, EbHash, EbInput, EbReference,
     testing::{BlockContent, create_proposal, select_bundles},
 };
+use surge_core::{ChainView, ObjectKey, PeerId, Priority};
 use surge_ledger::{WriteSetForm, WriteSetSegment};
 
 use super::{
     network::{LINK_BYTES_PER_S, Network},
     withhold_data,
 };
-use crate::{
-    ChainView, ObjectKey, PeerId, Priority,
-    diffusion::{Demand, DiffusionMessage, EbDemand, EbStatus, SegmentKey},
-};
+use crate::diffusion::{Demand, DiffusionMessage, EbDemand, EbStatus, SegmentKey};
 
 pub(super) fn create_endorser_block(
     network: &mut Network,
@@ -445,7 +443,7 @@ fn eb_overtakes_a_backlog_of_verifications() {
     node.receive_message(1, DiffusionMessage::Bundle(deferred.bundle.clone()));
     assert_eq!(node.diffusion.gossip.offers.count_offers(), 1);
 
-    let manifest = crate::Object::Manifest(data.manifest.clone());
+    let manifest = surge_core::Object::Manifest(data.manifest.clone());
     (node.diffusion.downloader.chunks).insert_own_object(node.effects.now, manifest, None);
     node.set_demand(create_demand([data.get_reference()], Priority::Committed));
     node.diffusion

@@ -1,13 +1,13 @@
 //! How soon the data of a new EB arrives.
 
 use surge_consensus::EbData;
+use surge_core::{PeerId, Priority, TICK_INTERVAL};
 
 use super::{
     endorser_blocks::{create_demand, create_endorser_block},
     network::Network,
     withhold_data,
 };
-use crate::{PeerId, Priority, TICK_INTERVAL};
 
 /// Lets the node at `index` demand `data`, as after an announcement from `upstream`.
 fn receive_announcement(network: &mut Network, index: usize, upstream: u64, data: &EbData) {

@@ -10,10 +10,11 @@ use std::{
 use surge_consensus::{
     Bundle, BundleHash, ChainRule, EbData, Timestamp, VerifiedBundle, testing::TestNetwork,
 };
+use surge_core::{TICK_INTERVAL, testing::MemoryStore};
 use surge_crypto::codec;
 use surge_ledger::Slot;
 
-use crate::{diffusion::*, testing::MemoryStore, *};
+use crate::{diffusion::*, *};
 
 pub const LINK_BYTES_PER_S: u64 = 1_250_000;
 
@@ -148,7 +149,7 @@ impl Network {
     /// The nodes rank each other by `round_trip_time`, but their messages still take one tick.
     pub fn connect_at_distance(&mut self, first: usize, second: usize, round_trip_time: Duration) {
         for (index, remote) in [(first, second), (second, first)] {
-            let info = testing::create_peer_info(
+            let info = surge_core::testing::create_peer_info(
                 surge_crypto::ed25519::PublicKey([remote as u8; 32]),
                 index == first,
                 round_trip_time,

@@ -6,13 +6,11 @@ use surge_consensus::{
     Announcement, BODY_CHUNK_BYTES, BlockBody, BlockHash, EbData, EbInput, ManifestEntry,
     VerifiedBundle,
 };
+use surge_core::{ObjectKey, Priority};
 use surge_crypto::{Hash32, codec, ed25519};
 
 use super::{bodies::assert_delivered, network::Network, withhold_data};
-use crate::{
-    ObjectKey, Priority,
-    diffusion::{BodyOutline, ChunkMessage, Demand, DiffusionMessage},
-};
+use crate::diffusion::{BodyOutline, ChunkMessage, Demand, DiffusionMessage};
 
 /// A block of 11 data chunks, whose transactions are in 22 bundles.
 struct BundledBlock {
@@ -251,7 +249,7 @@ fn body_with_a_wrong_outline_arrives_through_its_chunks() {
 #[test]
 fn commits_that_exceed_the_size_limit_travel_as_chunks() {
     let mut network = create_line(3);
-    network.nodes[0].data_interval = Some(crate::TICK_INTERVAL);
+    network.nodes[0].data_interval = Some(surge_core::TICK_INTERVAL);
     let bundled = BundledBlock::new(&mut network, 30);
     bundled.insert_bundles(&mut network, 0..3, 0..22);
     let outline = bundled.create_outline();

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use surge_consensus::{Bundle, EbData, VerifiedBundle, testing::select_bundles};
+use surge_core::{Priority, limits::DiffusionLimits};
 
 use super::network::{LINK_BYTES_PER_S, Network};
 use crate::{
-    Output, Priority,
+    Output,
     diffusion::{BundleOffer, Demand, DiffusionMessage, EbDemand, origins::Origins},
-    limits::DiffusionLimits,
 };
 
 pub fn create_demand(data: &EbData, priority: Priority) -> Demand {
@@ -231,7 +231,7 @@ fn eb_may_lack_the_download_backlog_without_losing_its_priority() {
     let data = select_bundles(vec![unseen.clone()]);
     let node = &mut network.nodes[0];
     node.effects.limits.endorsement.max_unseen_bytes = 0;
-    let manifest = crate::Object::Manifest(data.manifest.clone());
+    let manifest = surge_core::Object::Manifest(data.manifest.clone());
     (node.diffusion.downloader.chunks).insert_own_object(node.effects.now, manifest, None);
     node.set_demand(create_demand(&data, Priority::Uncertified));
     let size = u64::from(unseen.bundle.size());
@@ -321,7 +321,7 @@ fn one_peer_that_requests_beyond_its_share_does_not_slow_the_release() {
     node.effects.uplink_queue_bytes = u64::MAX;
     node.diffusion.scheduler.mesh[0].score.has_delivered = true;
     for tick in 0..500 {
-        node.effects.now += crate::TICK_INTERVAL;
+        node.effects.now += surge_core::TICK_INTERVAL;
         node.diffusion.handle_tick(&mut node.effects);
         node.receive_message(1, request.clone());
         node.diffusion.scheduler.mesh[0].deficit_bytes = 0;

@@ -1,15 +1,13 @@
 //! Pushes along the tree of each origin.
 
 use surge_consensus::BundleHash;
+use surge_core::{PeerId, Problem, Readiness, TICK_INTERVAL, WireVersion};
 
 use super::{
     network::{LINK_BYTES_PER_S, Network},
     withhold_data,
 };
-use crate::{
-    PeerId, Problem, Readiness, TICK_INTERVAL, WireVersion,
-    diffusion::{BundleOffer, DiffusionMessage},
-};
+use crate::diffusion::{BundleOffer, DiffusionMessage};
 
 /// Connects `links`, and sends the first bundle of node 0, after which each node has a source.
 fn create_network(node_count: usize, links: &[(usize, usize)]) -> Network {

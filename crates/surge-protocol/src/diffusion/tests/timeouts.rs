@@ -3,12 +3,9 @@
 use std::time::Duration;
 
 use surge_consensus::Timestamp;
+use surge_core::{PeerId, Priority, TICK_INTERVAL};
 
-use crate::{
-    PeerId, Priority, TICK_INTERVAL,
-    requests::{Request, RequestKey, RequestScheduler, ShortId},
-    testing,
-};
+use crate::requests::{Request, RequestKey, RequestScheduler, ShortId};
 
 fn create_scheduler(peer_count: usize) -> RequestScheduler {
     create_scheduler_on_link(peer_count, super::network::LINK_BYTES_PER_S)
@@ -18,7 +15,7 @@ fn create_scheduler_on_link(peer_count: usize, link_bytes_per_s: u64) -> Request
     let mut scheduler = RequestScheduler::new(link_bytes_per_s);
     for peer in 0..peer_count {
         let identity = surge_crypto::ed25519::PublicKey([peer as u8; 32]);
-        let info = testing::create_peer_info(identity, true, TICK_INTERVAL);
+        let info = surge_core::testing::create_peer_info(identity, true, TICK_INTERVAL);
         scheduler.mesh.add_peer(PeerId(peer as u64), &info);
         scheduler.mesh[peer].has_stake = true;
     }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use surge_consensus::{Bundle, VerifiedBundle, testing::select_bundles};
+use surge_core::Priority;
 
 use super::{network::Network, sharing::create_demand};
-use crate::{Priority, diffusion::*, requests::RequestKey};
+use crate::{diffusion::*, requests::RequestKey};
 
 fn create_urgent_bundle(network: &mut Network, transaction_count: usize) -> Arc<VerifiedBundle> {
     let normal = network.create_bundle(0, transaction_count);

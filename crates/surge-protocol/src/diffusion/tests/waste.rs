@@ -133,7 +133,7 @@ fn newest_bundle_of_a_paced_pool_is_fetched_before_its_old_spam() {
     let node = &mut network.nodes[1];
     let offers = &mut node.diffusion.gossip.offers;
     for verified in &bundles {
-        node.effects.now += crate::TICK_INTERVAL;
+        node.effects.now += surge_core::TICK_INTERVAL;
         offers.insert_offer(&mut node.effects, 0, BundleOffer::new(&verified.bundle, 7));
     }
     let origins = &node.diffusion.downloader.cache.origins;

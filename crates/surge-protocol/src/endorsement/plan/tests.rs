@@ -5,9 +5,10 @@ use surge_consensus::{
     testing::{BlockContent, TestNetwork, create_proposal},
     validate_endorser_block,
 };
+use surge_core::ChainView;
 
 use super::*;
-use crate::{ChainView, Effects, endorsement::EndorsementJobResult};
+use crate::{Effects, endorsement::EndorsementJobResult};
 
 /// A lane that receives announcements, but never their data.
 struct Fixture {
@@ -327,7 +328,7 @@ fn eb_is_small_enough_for_a_voter_that_lacks_all_of_it() {
     let endorsement = Fixture::new().endorsement;
     let config = &endorsement.config;
     let plan = endorsement.plan_block(config.get_slot_start(1), &config.initial_parameters, 1);
-    let link_bytes_per_s = crate::NodeSettings::default().link_bytes_per_s;
+    let link_bytes_per_s = surge_core::NodeSettings::default().link_bytes_per_s;
     let transfer_ms = plan.announcement.unwrap().available_bytes * 1_000 / link_bytes_per_s;
     assert_eq!(transfer_ms, config.initial_timing.vote_deadline_ms / 3);
 }

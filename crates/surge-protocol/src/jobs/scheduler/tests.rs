@@ -3,8 +3,9 @@ use std::iter;
 use surge_consensus::{Bundle, ChainRule, testing::TestNetwork};
 
 use super::*;
-use crate::{JobResult, diffusion::DiffusionJobResult, testing::MemoryStore};
+use crate::{JobResult, diffusion::DiffusionJobResult};
 use JobPriority::*;
+use surge_core::testing::MemoryStore;
 
 const START: Timestamp = Timestamp(0);
 
@@ -184,7 +185,8 @@ fn bundles_of_one_tick_share_a_bounded_batch_that_reports_each() {
         assert!(scheduler.start_job(START).is_none());
         scheduler.add_job(START, create_job(bundle));
     }
-    let result = MemoryStore::default().run_job(scheduler.start_job(START).unwrap());
+    let result =
+        crate::testing::run_job(&MemoryStore::default(), scheduler.start_job(START).unwrap());
     let JobResult::Diffusion(DiffusionJobResult::BundlesVerified(results)) = result else {
         panic!("unexpected result {result:?}");
     };

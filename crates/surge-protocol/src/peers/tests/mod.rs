@@ -17,14 +17,14 @@ fn nodes_redial_at_different_times_after_an_unanswered_join() {
     let redial_delays = network.nodes[1..].iter_mut().map(|(manager, effects)| {
         let info = PeerInfo {
             address,
-            ..crate::testing::create_peer_info(get_identity(0), true, Duration::ZERO)
+            ..surge_core::testing::create_peer_info(get_identity(0), true, Duration::ZERO)
         };
         effects.now = start_time;
         manager.handle_connected(effects, PeerId(1), info);
         let is_redial =
             |output| matches!(output, Output::Connect { address: dialed } if dialed == address);
         while !std::iter::from_fn(|| effects.poll_output()).any(is_redial) {
-            effects.now += crate::TICK_INTERVAL;
+            effects.now += surge_core::TICK_INTERVAL;
             assert!(effects.now < start_time + Duration::from_secs(21));
             manager.handle_tick(effects);
         }
@@ -165,7 +165,7 @@ fn request_join(
     network.link_count += 1;
     let peer = PeerId(network.link_count);
     let info = PeerInfo {
-        wire_version: crate::WireVersion::LATEST,
+        wire_version: surge_core::WireVersion::LATEST,
         identity: get_identity(identity_index),
         address: source,
         is_outbound: false,

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use surge_consensus::{ChainRule, testing::TestNetwork};
+use surge_core::TICK_INTERVAL;
 use surge_crypto::Hash32;
 use surge_ledger::{PoolId, PoolStake};
 
 use crate::{
-    Event, Message, TICK_INTERVAL,
+    Event, Message,
     peers::*,
     testing::{EventQueue, TICK},
 };
@@ -134,7 +135,7 @@ impl Network {
         self.links.insert(peer, (dialer, listener));
         for (node, remote, is_outbound) in [(dialer, listener, true), (listener, dialer, false)] {
             let info = PeerInfo {
-                wire_version: crate::WireVersion::LATEST,
+                wire_version: surge_core::WireVersion::LATEST,
                 identity: get_identity(remote),
                 address: get_address(remote),
                 is_outbound,

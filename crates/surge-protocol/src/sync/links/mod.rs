@@ -9,11 +9,10 @@ use surge_consensus::{BlockLink, Height, Timestamp};
 
 pub(super) use self::verifier::HeaderVerifier;
 pub use self::verifier::{LinkError, LinkVerifier};
+use surge_core::{ChainPoint, JobPriority, PeerId, Priority, Record, WriteTicket, cost};
+
 use super::{SyncJobResult, SyncMessage, message::MAX_LINK_COUNT, sources::Sources};
-use crate::{
-    ChainPoint, Effects, Job, JobPriority, PeerId, Priority, Record, WriteTicket, chain::Chain,
-    cost,
-};
+use crate::{Effects, Job, chain::Chain};
 
 /// Requests pause while this many batches wait for the disk.
 const MAX_UNWRITTEN_BATCH_COUNT: usize = 64;

@@ -6,9 +6,8 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use surge_consensus::{BlockLink, ChainConfig, EpochContext, Header, verify_issuer};
+use surge_core::Store;
 use surge_crypto::Hash32;
-
-use crate::Store;
 
 /// Why links were not accepted.
 #[derive(Clone, Debug, thiserror::Error)]

@@ -6,12 +6,12 @@ use surge_consensus::{
     AppliedBlock, BlockHash, BlockLink, ChainConfig, Checkpoint, CheckpointCertificate, Height,
     Timestamp,
 };
+use surge_core::{ChainPoint, ConfirmedBlock, JobPriority, SnapshotImport, UnlinkedHistory, cost};
 use surge_crypto::Hash32;
 
 use crate::{
-    ChainPoint, ConfirmedBlock, Effects, Job, JobPriority, SnapshotImport, UnlinkedHistory,
+    Effects, Job,
     chain::Chain,
-    cost,
     diffusion::Diffusion,
     finality::Finality,
     sync::{

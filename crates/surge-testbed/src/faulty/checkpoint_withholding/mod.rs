@@ -18,9 +18,9 @@ use surge_consensus::{
     Certificate, CheckpointCertificate, CheckpointLink, Height, NOMINEE_WEIGHT, PoolKeys, Round,
     Timestamp, Vote, VoteSubject,
 };
+use surge_core::{ChainPoint, ChainView, Priority, Problem};
 use surge_protocol::{
-    ChainPoint, ChainView, Event, Message, Priority, Problem, chain::ChainMessage,
-    finality::FinalityMessage, votes::VoteMessage,
+    Event, Message, chain::ChainMessage, finality::FinalityMessage, votes::VoteMessage,
 };
 
 use self::private_chain::{PrivateChain, contains_block, list_headers};

@@ -6,8 +6,9 @@ use surge_consensus::{
     AppliedBlock, BlockBody, BlockHash, ChainConfig, Header, HeaderDraft, Height, PoolKeys,
     apply_block, evaluate_leadership,
 };
+use surge_core::ChainView;
 use surge_ledger::Slot;
-use surge_protocol::{ChainView, chain::MAX_HEADER_BATCH_COUNT};
+use surge_protocol::chain::MAX_HEADER_BATCH_COUNT;
 
 pub struct PrivateChain {
     /// The public blocks on which the chain began, and then the private ones.

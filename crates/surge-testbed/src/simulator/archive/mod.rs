@@ -10,8 +10,8 @@ use foldhash::{HashMap, HashSet, fast::RandomState};
 use indexmap::IndexMap;
 use parking_lot::RwLock;
 use surge_consensus::{AppliedBlock, BlockHash, Height};
+use surge_core::{ConfirmedBlock, Object, ObjectKey, TransactionLocation};
 use surge_ledger::TransactionId;
-use surge_protocol::{ConfirmedBlock, Object, ObjectKey, TransactionLocation};
 
 /// Identifies an object in the archive. Its value depends on thread scheduling, so nothing that a
 /// node can observe may depend on it.

@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use surge_consensus::{Bundle, ChainRule, testing::TestNetwork};
-use surge_protocol::Object;
+use surge_core::Object;
 
 use super::Archive;
 

@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use surge_consensus::{
     AnnouncementId, BlockHash, Checkpoint, FollowUp, Vote, VotePosition, VoteSubject,
 };
+use surge_core::{Record, SignedKind};
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{PoolId, Slot};
 use surge_protocol::{
-    Message, Notification, Record, SignedKind, chain::ChainMessage,
-    endorsement::EndorsementMessage, votes::VoteMessage,
+    Message, Notification, chain::ChainMessage, endorsement::EndorsementMessage, votes::VoteMessage,
 };
 
 use crate::record::Violation;

@@ -1,6 +1,7 @@
 //! Checks that the causes which an honest pool reports are true and specific.
 
-use surge_protocol::{HistorySource, Notification, Problem, Readiness};
+use surge_core::{HistorySource, Problem, Readiness};
+use surge_protocol::Notification;
 
 /// A running node compares its clock every 4 s, so this is two minutes, excluding pauses.
 const MAX_IDLE_COMPARISON_COUNT: u32 = 30;

@@ -7,12 +7,11 @@ use surge_consensus::{
     ChainRule, EbData,
     testing::{BlockContent, TestNetwork},
 };
-use surge_ledger::VerifiedTransaction;
-use surge_protocol::AdmissionStatus;
-use surge_protocol::{
-    Expiry,
+use surge_core::{
+    AdmissionStatus, Expiry,
     testing::{MemoryStore, create_admission, create_finality_proof, create_snapshot_import},
 };
+use surge_ledger::VerifiedTransaction;
 use surge_storage::Database;
 use tempfile::TempDir;
 

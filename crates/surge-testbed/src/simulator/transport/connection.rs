@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use surge_consensus::Timestamp;
-use surge_protocol::{PeerId, Priority};
+use surge_core::{PeerId, Priority};
 
 use super::packet::{FRAME_OVERHEAD_BYTES, Frames, MTU_BYTES, SizedMessage};
 use crate::simulator::event_queue::NEVER;

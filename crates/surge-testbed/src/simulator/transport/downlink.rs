@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use rand::Rng;
 use surge_consensus::Timestamp;
-use surge_protocol::{Event, PeerId, Priority};
+use surge_core::{PeerId, Priority};
+use surge_protocol::Event;
 
 use super::{
     IDLE_TIMEOUT, QueuedEvent, Transport,

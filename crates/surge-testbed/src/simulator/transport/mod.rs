@@ -20,7 +20,8 @@ use std::{
 use foldhash::HashMap;
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::Timestamp;
-use surge_protocol::{Event, Message, PeerId, PeerInfo, Priority};
+use surge_core::{PeerId, PeerInfo, Priority};
+use surge_protocol::{Event, Message};
 
 pub use self::packet::{Packet, get_address};
 use self::{
@@ -202,7 +203,7 @@ impl<'a> Transport<'a> {
             return;
         };
         let info = PeerInfo {
-            wire_version: surge_protocol::WireVersion::LATEST,
+            wire_version: surge_core::WireVersion::LATEST,
             identity: self.world.plan.nodes[connection.remote_node]
                 .keys
                 .node_key

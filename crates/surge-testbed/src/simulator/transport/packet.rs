@@ -4,7 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use smallvec::SmallVec;
 use surge_consensus::Timestamp;
-use surge_protocol::{Message, PeerId, Priority};
+use surge_core::{PeerId, Priority};
+use surge_protocol::Message;
 
 /// The largest IP packet.
 pub const MTU_BYTES: usize = 1_500;
@@ -77,7 +78,7 @@ impl SizedMessage {
     pub fn new(priority: Priority, message: Message) -> Self {
         let encoded_bytes = minicbor::len(&message);
         assert!(
-            encoded_bytes <= surge_protocol::MAX_MESSAGE_BYTES,
+            encoded_bytes <= surge_core::MAX_MESSAGE_BYTES,
             "a {} message of {encoded_bytes} bytes exceeds MAX_MESSAGE_BYTES",
             message.kind()
         );

@@ -2,8 +2,9 @@ use std::mem;
 
 use rand::SeedableRng;
 use surge_consensus::BlockHash;
+use surge_core::ObjectKey;
 use surge_protocol::{
-    Message, ObjectKey,
+    Message,
     diffusion::{ChunkMessage, DiffusionMessage},
 };
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use surge_consensus::Timestamp;
-use surge_protocol::{Message, PeerId, Priority};
+use surge_core::{PeerId, Priority};
+use surge_protocol::Message;
 
 use super::{
     Transport,
