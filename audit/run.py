@@ -1,4 +1,4 @@
-"""Injects faults into a new devnet under load, and checks every answer. See docs/checker.md."""
+"""Injects faults into a new devnet under load, and checks every answer. See docs/testing.md."""
 
 import argparse
 import json

@@ -1,7 +1,7 @@
 # Fast confirmation without short rounds
 
 **Problem.** With a minimum gap, 28 blocks take 38.5 s, and three rounds of 5 s put confirmation's p99 above a minute. Rounds of 2 s met 55 s, but a round is also the timeout for its votes:
-with 1.5 s disks or 0.02 cores at a third of the stake, nothing was confirmed. [docs/votes.md](../docs/votes.md#steps) has the rule.
+with 1.5 s disks or 0.02 cores at a third of the stake, nothing was confirmed. [`finality/steps.rs`](../crates/surge-protocol/src/finality/steps.rs) has the rule.
 
 | Option | Verdict, by argument |
 |---|---|

@@ -4,7 +4,7 @@
 313 B, of which about 90 B are entropy. The rest is mostly keys, credentials and parents' ids that every node has seen before.
 
 **Decision.** An origin signs a frame and its shared strings. Peers exchange a 4-byte reference for each string, resolve it in a dictionary of recent
-blocks, and ask the sender for what they lack. [docs/codec.md](../docs/codec.md) has the format.
+blocks, and ask the sender for what they lack. [`surge-codec`](../crates/surge-codec/src/lib.rs) has the format.
 
 ## Options
 

@@ -26,7 +26,7 @@ alone. The host of the real runs was saturated by other work, which inflates the
 | Step | 24 processes: tx/s, admitted p99, Δ | 100 simulated: tx/s, p99, unanswered |
 |---|---|---|
 | `63dfa15` | 545, 106 s, 1.57 s | |
-| Wider nice values; submissions bypass the router; the [rules for a slow quorum](../docs/mempool.md#a-slow-quorum) | 738, 63 s, 1.13 s | 441, 67 s, 5,120 |
+| Wider nice values; submissions bypass the router; the [rules for a slow quorum](../docs/congestion.md#outages) | 738, 63 s, 1.13 s | 441, 67 s, 5,120 |
 | Paced verification; a header wakes the network thread; answers overtake bundles | 671, not drained, 0.83 s | 419, 67 s, 760 |
 | [Admission by wait times load](admission.md); the simulated API costs the measured 70 µs | 660, 62 s, 1.39 s | 452, 54 s, 0 |
 | `a7fdef3` | 643, 53 s, 0.91 s | |

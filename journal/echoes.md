@@ -12,7 +12,7 @@ slowest flood, and every transaction paid it in full, although a typical flood t
 | Announce bundles before they have spread | The announcer must hold them, and that is the slow hop. Not built |
 | An echo certificate, and no wait at all | Simplest, and it needs no assumption about delays. But without a quorum no vote is cast, and the detection of an outage counts votes. Echoes would also need polling. Not built |
 | An echo certificate, or else the wait of Δ | The model check finds a split: a quorum can echo a second version just before the first one reaches it |
-| **An echo certificate, or else a wait of 2Δ** | Chosen. [The argument](../docs/security.md#echoes) |
+| **An echo certificate, or else a wait of 2Δ** | Chosen. [The argument](../crates/surge-protocol/src/endorsement/wait.rs) |
 
 An echo needs no data, so its round overlaps the validation. The wait had also hidden the 250 ms between two periodic commits of the store, so a voter now syncs an EB's data at once.
 

@@ -2,7 +2,7 @@
 
 The question: does the main job hold on 600 real processes, and where does its time go? This is the starting table, at `7a509e5`.
 
-Both runs had 600 processes with emulated links: six on each of 100 virtual machines with 8 cores, and `surge hosts bench` on one more. The median machine was 43% busy. Other tenants took 11% of the median machine's time, and up to 62%. That release's report lacked the phases, so the build logged them and scripts reduced the logs. Every report [has these tables](../docs/testbed.md#where-the-time-went) now.
+Both runs had 600 processes with emulated links: six on each of 100 virtual machines with 8 cores, and `surge hosts bench` on one more. The median machine was 43% busy. Other tenants took 11% of the median machine's time, and up to 62%. That release's report lacked the phases, so the build logged them and scripts reduced the logs. Every report [has these tables](../docs/testing.md#reports) now.
 
 ## Thirty minutes of the default surge
 

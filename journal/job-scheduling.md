@@ -6,7 +6,7 @@ With 0.125 cores per node, [both drivers](simulated-cpu.md) landed almost nothin
 EB validation shared one FIFO with bundle verification. That queue was in the driver, so no component could measure,
 promote or cancel a job. Signed messages waited for the store's group commit, which takes two syncs.
 
-[architecture.md](../docs/architecture.md#threads-and-priorities) has the design.
+[architecture.md](../docs/architecture.md#threads) has the design.
 
 ## Steps
 

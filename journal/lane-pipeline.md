@@ -14,7 +14,7 @@ and 600 tx/s for 70 s. Times are seconds. A change of the genesis changes the le
 |---|---:|---:|---:|---:|---:|---|---:|
 | Before | 0.41 | 1.65 | 0.94 | 4.10 | 5.75 | 127 of 197 | 1.135 |
 | A wait of 0.5 s, not 1.25 s | 0.40 | 1.12 | 0.91 | 3.51 | 5.14 | 130 of 201 | 1.132 |
-| The [handover](../docs/protocol.md#the-handover) | 0.41 | 1.08 | 0.91 | 3.46 | 5.16 | 127 of 133 | 1.104 |
+| The [handover](../crates/surge-protocol/src/endorsement/handover.rs) | 0.41 | 1.08 | 0.91 | 3.46 | 5.16 | 127 of 133 | 1.104 |
 | Follow-ups every 250 ms, tried again at each tick | 0.29 | 1.15 | 0.83 | 3.37 | 5.21 | 243 of 243 | 1.183 |
 | A new draft for each certificate, and the subscription to manifests | 0.29 | 1.16 | 0.76 | 3.31 | 5.11 | 244 of 250 | 1.207 |
 

@@ -1,7 +1,7 @@
 # Auditing the promises
 
 The checker and the devnet audit were written from the promises and the manuals, without reading
-the state machine. [docs/checker.md](../docs/checker.md) describes both.
+the state machine. [docs/testing.md](../docs/testing.md#checker) describes both.
 
 ## Claims
 

@@ -174,3 +174,19 @@ timeouts, and refuse it until the quorum has been disconnected for 10 s.
 After the push trees and the shorter lane, 1 of 1,500 seeds failed. In seed 1399, six nodes banned one peer for a header inside the gap, in the fifth slot of the first epoch with a gap.
 The testbed was wrong, and the ban was right. `hidden_bodies` chose its elections by the gap of the tip's epoch, and so signed slot 904 on a parent of slot 898 under a new gap of 7.
 It now uses the gap of the election's epoch, and with only that change the seed passes.
+
+## Coverage-guided fuzzing
+
+Seeds do not reach the decoders, because simulated messages travel by reference. These runs of the targets in `fuzz/`, each on one core of a busy machine, found no panic, timeout or failed assertion:
+
+| Target | After decoding | Minutes | Executions |
+|---|---|---:|---:|
+| `transaction` | Applies it without checking signatures; its bytes are kept, and it cannot apply twice | 8 | 6,269,000 |
+| `peer_message` | Encodes it again, and delivers it to a synced node | 7 | 95,000 |
+| `bundle` | Verifies it; no mutation is accepted | 6 | 9,282,000 |
+| `block` | No mutated header is accepted. Signs the header or body as the producer, and applies it | 8 | 798,000 |
+| `manifest` | Validates the EB and computes its charge | 6 | 11,289,000 |
+| `write_set` | Applies it; an accepted one yields the certified state hash | 6 | 3,152,000 |
+| `snapshot_chunk` | Applies it; an accepted one has the sender's outputs. Also uses it as fingerprints and as a dictionary | 5 | 841,000 |
+| `proof` | Verifies it; no mutation is accepted | 5 | 11,038,000 |
+| `stored_record` | Encodes it again; an accepted chain summary yields the stored state hash | 6 | 4,405,000 |

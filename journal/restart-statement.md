@@ -8,7 +8,7 @@ pools that all followed the runbook undid confirmed blocks with less than 75% of
 clocks which history a certificate belonged to. The expiry, the alternating nominee and the filters for returning history all compensated for that.
 
 **Decision.** Operators name the block and the time, and the statement's hash replaces the genesis hash in later signatures. No node infers anything.
-[docs/votes.md](../docs/votes.md#restarts) has the rules. [An earlier entry](bugs/reset-below-the-quorum.md) rejected a signing domain because a halted chain cannot activate a
+[docs/protocol.md](../docs/protocol.md#restarts) has the rules. [An earlier entry](bugs/reset-below-the-quorum.md) rejected a signing domain because a halted chain cannot activate a
 version. A domain that operators install needs no activation, and era 0 signs as before.
 
 | Question | Chosen | Rejected, and why |

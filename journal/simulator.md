@@ -92,8 +92,8 @@ A fourth profile, of 600 nodes during a surge, was as flat: page faults 4.8%, co
 
 The gaps between blocks dominate a short run's latency, so two runs with different leaders cannot be
 compared within 10%. Giving the simulator the real run's start time removes that noise. With no
-constant fitted to the run, p50 differed by 0.7% and wire bytes by 0.3% on 40 nodes; the table is in
-`docs/simulator.md`. The simulator is optimistic in the tail of block adoption (0.79 s against 1.27 s).
+constant fitted to the run, p50 differed by 0.7% and wire bytes by 0.3% on 40 nodes; the table is
+[below](#agreement-with-real-processes). The simulator is optimistic in the tail of block adoption (0.79 s against 1.27 s).
 It has neither QUIC's congestion window nor a saturated CPU, and the run does not tell which matters.
 
 ## Agreement with real processes

@@ -1,4 +1,4 @@
-"""Prints Markdown tables of every report.json under a directory. See docs/testbed.md."""
+"""Prints Markdown tables of every report.json under a directory. See docs/testing.md."""
 
 import argparse
 import json

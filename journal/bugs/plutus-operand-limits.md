@@ -2,7 +2,7 @@
 
 **Found by** the ledger tester, a model, as a lead. Another tester, also a model, showed it on a node process.
 
-**Symptom.** `docs/ledger.md` promised the builtins of Cardano's protocol version 10. Yet evaluation failed, and a
+**Symptom.** The manual promised the builtins of Cardano's protocol version 10. Yet evaluation failed, and a
 submission got 400, for `constrData` with tag −1 or 2⁶⁴, for `shiftByteString` and `rotateByteString` by 2⁶³ or
 −2⁶³ − 1, and for `writeBits` on 4,097 B. The largest operands within those limits passed.
 

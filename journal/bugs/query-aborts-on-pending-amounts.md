@@ -16,7 +16,7 @@ supply bounds them. That holds only for a transaction that a block has applied. 
 - The pending feed indexed a map by each initial event's id. No way to miss is known; it now computes a missing entry.
 
 The mempool's refusal of such transactions is a separate change. A failed read of the UTxO set still ends the
-process, as `docs/storage.md` specifies, even if a query caused the read.
+process, as the manual specified, even if a query caused the read.
 
 **Cost.** None.
 

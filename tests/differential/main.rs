@@ -1,4 +1,4 @@
-//! Differential tests; see docs/ledger.md.
+//! Differential tests; see docs/testing.md.
 
 mod builtins;
 mod decoding;
