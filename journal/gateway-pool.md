@@ -59,7 +59,27 @@ market needs more than that permits. A chain of Plutus transactions still has on
 
 ## Measurements
 
-[docs/gateway-pool.md](../docs/gateway-pool.md#measurements) has the current ones.
+All ran on loopback, with every process on three cores of a shared, busy machine. `python audit/measure_gateway_pool.py target/release/surge`
+sends 300 requests of each kind to an idle pool and to a node without one, in turn:
+
+| Median (p99), in ms | One node | The leader | A follower |
+|---|---:|---:|---:|
+| Submission | 11.2 (23) | 9.4 (20) | 9.6 (26) |
+| Its status at once, from another follower in the last column | 2.0 (9) | 4.5 (16) | 6.8 (21) |
+| 50 pending outputs | 5.2 (15) | 9.8 (27) | 10.8 (38) |
+| Ogmios's tip | 1.5 (9) | 2.8 (11) | 3.0 (10) |
+| A Kupo match | 1.1 (9) | 2.3 (9) | 2.5 (9) |
+| A batch with a chain of 200, ten times | 23 | 40 | 41 |
+
+A submission to a follower, sent as the leader was killed or paused, got its 200 after 0.61-0.83 s, in 20 trials.
+
+`scenarios/gateway-pool/surge.toml` sends 2,000 tx/s for 50 s to a pool of three. In two runs on 16 shared cores, everything landed, with a p99 of 3.0 and 3.5 s. Answers took 29-32 ms at the median and 51-57 ms at p99,
+and the busiest gateway 0.8 cores and 320 MiB. With three cores for all of them, up to 1.1% was late. It has not been measured with a machine for each gateway.
+
+`scenarios/gateway-pool/faults.toml` kills, pauses and cuts off each of three gateways without stake, and wipes one, under 0.8 MB/s.
+In both of two runs, all 80,000 transactions landed, and the checker found no broken promise. No 200 took over 1.1 s. The wiped gateway had caught up 13-14 s after its start.
+
+`SEED_COUNT=100 cargo test --workspace --test replication` checks histories for linearizability in virtual time, on a model of the node.
 
 The profile of the leader's pool thread is flat: system calls take 29%, Raft's core 17%, and decoding transactions 9%. The cost follows the
 number of rounds, about 170 a second in the surge, so a delay that gathers larger rounds would trade latency for it.

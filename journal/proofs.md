@@ -1,7 +1,7 @@
 # Proofs of confirmation
 
 **Problem.** A client had to trust its gateway for `confirmed`. A proof should take at most 100 kB, plus the changes of committee, and 50 ms to check, with 3,000 pools, EBs of megabytes and old transactions.
-[docs/proofs.md](../docs/proofs.md) has the format and the measurements. The sizes of the rejected options below are calculated.
+[`surge-verifier`](../crates/surge-verifier/src/lib.rs) documents the format. The sizes of the rejected options below are calculated.
 
 ## From a transaction to a state
 
@@ -31,6 +31,20 @@ The anchor also has the next committee's hash. Without it, the first change need
 For the same reason a proof uses only a certificate whose committee is that of the finalized block.
 
 A proof could carry restart statements, but old voting keys can sign one, and no node adopts one from a peer. So a restart needs a new anchor.
+
+## Size and time
+
+Measured on synthetic chains with real signatures and pools of equal stake, on one core of a busy AMD EPYC: `cargo run --release -p surge-verifier --example proof_benchmark`.
+The time is the median of 11 runs, and includes decoding the anchor.
+
+| Pools | Chain and block | Changes of committee | Proof, as JSON | Verification |
+|---:|---|---:|---:|---:|
+| 600 | 1,000 blocks; 3,000 transactions | 0 | 5.1 kB | 5 ms |
+| 3,000 | 23 million blocks, or a year; 100,000 transactions | 0 | 7.7 kB | 17 ms |
+| 600 | 1,000 blocks; 3,000 transactions | 10 | 194 kB | 30 ms |
+| 3,000 | The same | 10 | 920 kB | 69 ms |
+
+An anchor file has 400 B per pool. `surge verify` took 37 ms in the second case, with the start of its process. `--genesis` builds the whole genesis state, so save an anchor if that is large.
 
 ## Limits
 

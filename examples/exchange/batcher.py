@@ -4,6 +4,12 @@ The batcher keeps no record of its transactions: the pending feed gives it the o
 pool's newest output. An order with a pending cancellation is not open. If a settlement loses a race,
 the feed retracts it and its descendants, so their orders are open again. If it lands after all, the
 later settlement conflicts with it, so no order is paid twice.
+
+When a gateway fails, the batcher uses the next one. pycardano's requests have no timeout, so a
+gateway that hangs during a submission blocks it.
+
+A settlement withdraws zero from the order validator's account, which must be registered once. If a
+pool pays rewards into that account, anyone may withdraw them, and must before the next settlement.
 """
 
 import logging

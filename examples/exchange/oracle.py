@@ -2,7 +2,7 @@
 
 Each price is a new output. Spending the previous one would invalidate every pending liquidation
 that reads it. Instead, a liquidation must expire no later than its price, and only an expired
-price's output is used again.
+price's output is used again. A superseded price thus counts for at most 60 s from its publication.
 """
 
 import time

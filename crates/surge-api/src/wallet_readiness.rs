@@ -14,6 +14,8 @@ use crate::v1::node::read_readiness;
 
 /// Answers 200 while the node is ready, has its whole history and has indexed it. Otherwise it
 /// answers 503 with the cause. It creates the history index if the client may.
+///
+/// A pruned node passes if it indexed its blocks first, and answers 410 for their transactions.
 #[utoipa::path(get, path = "/ready/wallets", tag = "operations", responses((status = 200, body = Object)))]
 pub async fn get_wallet_readiness(
     State(state): SharedState,

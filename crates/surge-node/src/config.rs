@@ -1,4 +1,4 @@
-//! The node's configuration file. `docs/operating.md` is the reference for its keys.
+//! The node's configuration file. `packaging/config.example.toml` is the reference for its keys.
 
 use std::{
     fs, io,
@@ -141,6 +141,8 @@ pub struct GatewayPoolMember {
 }
 
 /// An emulated wide-area link between QUIC and the socket.
+///
+/// It allows a burst of 15 ms, and has a queue of 250 ms that drops at the tail.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LinkEmulation {

@@ -281,7 +281,7 @@ fn four_builtins_have_the_operand_limits_of_version_11() {
     }
 }
 
-/// Expected failures: each test asserts the correct behaviour for a known issue of the README.
+/// Expected failures: each test asserts the correct behaviour for a bug of `docs/known-issues.md`.
 mod known_issues {
     use super::*;
 

@@ -22,6 +22,9 @@ use crate::routes::SharedState;
 use crate::state::QueryClass;
 
 /// Returns an account, registered or not. `active` equals `registered`, because Lucid reads it so.
+///
+/// `active_epoch` is null after a deregistration, because Mesh would otherwise call the account
+/// active.
 #[utoipa::path(get, path = "/api/v0/accounts/{address}", tag = "blockfrost", params(AddressPath), responses((status = 200, body = Object)))]
 pub async fn describe_account(
     State(state): SharedState,

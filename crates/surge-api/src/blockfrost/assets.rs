@@ -46,6 +46,10 @@ struct AssetDescription {
 }
 
 /// Returns the supply and the on-chain metadata of an asset.
+///
+/// The metadata follows CIP-25 and CIP-68. That of a mint which an earlier release indexed is lost
+/// when the mint is pruned. The route answers 410 if it is the newest mint, and otherwise considers
+/// only the later ones. If those have no metadata, it adds `onchain_metadata_pruned`.
 #[utoipa::path(get, path = "/api/v0/assets/{asset}", tag = "blockfrost", params(AssetPath), responses((status = 200, body = Object)))]
 pub async fn describe_asset(
     State(state): SharedState,

@@ -98,6 +98,9 @@ fn describe_heights(chain: &Chain, mut heights: Vec<Height>) -> ApiResult<Value>
 }
 
 /// Returns a block. `output` and `fees` are null if the node lacks its transactions.
+///
+/// Both sum the declared fee of a transaction whose script failed, not its collateral. So do those
+/// of `/epochs/latest`.
 #[utoipa::path(get, path = "/api/v0/blocks/{block}", tag = "blockfrost", params(BlockPath), responses((status = 200, body = Object)))]
 pub async fn describe_block(
     State(state): SharedState,

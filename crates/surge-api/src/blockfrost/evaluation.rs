@@ -12,6 +12,9 @@ use crate::routes::SharedState;
 use crate::state::QueryClass;
 
 /// Evaluates a transaction in base16 or base64, which may be unsigned and may spend pending outputs.
+///
+/// The result has the format of Ogmios 5, or of Ogmios 6 with `?version=6`. A failure has one
+/// `message`, with the script's traces.
 #[utoipa::path(post, path = "/api/v0/utils/txs/evaluate", tag = "blockfrost", params(ResponseFormat), request_body(content = String, content_type = "application/cbor"), responses((status = 200, body = Object)))]
 pub async fn evaluate_redeemers(
     state: SharedState,

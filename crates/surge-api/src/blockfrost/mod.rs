@@ -1,6 +1,9 @@
 //! The part of Blockfrost's API that SDKs, wallets and exchanges use.
 //!
 //! Outside `/mempool`, a transaction appears once a block includes it. Only `/v1` tells whether it is confirmed.
+//!
+//! The tests validate the response of every `GET` route against Blockfrost's OpenAPI document
+//! 0.1.93.
 
 mod account_history;
 mod accounts;

@@ -29,6 +29,8 @@ pub async fn describe_clock() -> Json<Value> {
 }
 
 /// Returns the constants of the chain, and the timing of the tip's epoch. Unlike Blockfrost's, `slot_length` can be a fraction.
+///
+/// Under a minimum gap, fewer slots than `active_slots_coefficient` have a block.
 #[utoipa::path(get, path = "/api/v0/genesis", tag = "blockfrost", responses((status = 200, body = Object)))]
 pub async fn describe_genesis(State(state): SharedState) -> Json<Value> {
     let (config, consensus) = (&state.config, &state.config.consensus);

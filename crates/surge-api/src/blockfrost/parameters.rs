@@ -42,6 +42,9 @@ const GOVERNANCE_PARAMETERS: [&str; 20] = [
 
 /// Returns the parameters of `epoch`, which is a number or `latest`. A past epoch has no `nonce`. If
 /// proposals precede and follow it, it has only its fees and deposits, as far as they are known.
+///
+/// The keys of `cost_models` are indexes, not names. A past epoch needs the history index, and gets
+/// 410 from one that an earlier release began, until that is rebuilt.
 #[utoipa::path(get, path = "/api/v0/epochs/{epoch}/parameters", tag = "blockfrost", params(("epoch" = String, Path)), responses((status = 200, body = Object)))]
 pub async fn describe_parameters(
     State(state): SharedState,

@@ -58,6 +58,8 @@ pub fn describe_redeemers(
 }
 
 /// Lists the redeemers of a transaction that a block includes. `fee` is at the current prices.
+///
+/// The data of a redeemer is in `/txs/{id}/cbor`, not in `/scripts/datum`.
 #[utoipa::path(get, path = "/api/v0/txs/{id}/redeemers", tag = "blockfrost", params(TransactionPath), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_transaction_redeemers(
     State(state): SharedState,
@@ -100,6 +102,10 @@ fn iter_script_runs<'a>(
 }
 
 /// Lists the redeemers with which a script has spent, minted or acted on its account.
+///
+/// It omits failed transactions. It answers 504 if it takes 5 s to reach the page, and a retry
+/// continues that search. It answers 410 if it must pass a pruned run, or a pruned payment to the
+/// script that an earlier release indexed.
 #[utoipa::path(get, path = "/api/v0/scripts/{hash}/redeemers", tag = "blockfrost", params(("hash" = String, Path), Paging), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_script_redeemers(
     State(state): SharedState,

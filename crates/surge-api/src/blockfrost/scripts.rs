@@ -15,6 +15,11 @@ use crate::scripts::{find_datum, find_script};
 use crate::state::QueryClass;
 
 /// Returns the language and the size of a script.
+///
+/// A failure has the `type` `timelock`, without which Lucid would return an output without its
+/// reference script. If the newest transaction with a script or a datum is pruned, the node
+/// searches the unspent outputs of the older ones, and the outputs that retained blocks spend, for
+/// up to 2 s.
 #[utoipa::path(get, path = "/api/v0/scripts/{hash}", tag = "blockfrost", params(("hash" = String, Path)), responses((status = 200, body = Object)))]
 pub async fn describe_script(
     State(state): SharedState,

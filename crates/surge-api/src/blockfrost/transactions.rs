@@ -30,6 +30,9 @@ use crate::submit::Submitter;
 ///
 /// Answers 400 if it is invalid, 425 with `Retry-After` under overload and 503 while the node
 /// catches up. Submitting a known transaction again answers 200.
+///
+/// The `message` of a 425 names the fee that the transaction pays and the recommended one. Lucid
+/// shows only the message of a 400, so the body of its 425 has the `status_code` 400.
 #[utoipa::path(
     post,
     path = "/api/v0/tx/submit",
@@ -178,6 +181,8 @@ pub async fn get_transaction_cbor(
 }
 
 /// Lists a transaction's metadata as JSON.
+///
+/// An integer below -2^63 is a string.
 #[utoipa::path(get, path = "/api/v0/txs/{id}/metadata", tag = "blockfrost", params(TransactionPath), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_metadata(state: SharedState, path: Path<TransactionPath>) -> ApiResult<Response> {
     query_transaction(state, path, |transaction| {
@@ -218,6 +223,9 @@ pub async fn list_withdrawals(
 
 /// Returns the inputs, outputs and `fees` of a transaction or of a genesis entry. A transaction whose
 /// script failed has only its collateral and its collateral return.
+///
+/// `error` is empty in any failure but a 404. Lucid then throws, instead of reporting that the
+/// output does not exist.
 #[utoipa::path(get, path = "/api/v0/txs/{id}/utxos", tag = "blockfrost", params(TransactionPath), responses((status = 200, body = Object)))]
 pub async fn list_transaction_outputs(
     State(state): SharedState,

@@ -1,4 +1,8 @@
 //! Finds the transactions of the chain by address, credential, asset, script or datum.
+//!
+//! Pruning waits for the index and does not shrink it, and a backup includes it. A node that pruned
+//! blocks before it indexed them starts the index at its confirmed block. It answers 410 where it
+//! would need the older ones, which includes the totals of every account and asset.
 
 mod indexer;
 mod pages;

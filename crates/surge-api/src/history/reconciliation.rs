@@ -2,6 +2,11 @@
 //!
 //! After a restore, or when the index has outlived its store, the index is ahead, and the chain can
 //! continue with other blocks. The index keeps those blocks until the confirmed chain contradicts them.
+//!
+//! It is then truncated to the last common block, or rebuilt if there is none from the pruned
+//! height on. An index of an earlier release has no block hashes, and is compared once with the
+//! stored transactions and the unspent outputs. If a pruned block differs, the index continues at
+//! the confirmed block, and a history that needs the blocks in between gets 410.
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;

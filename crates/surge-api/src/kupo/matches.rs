@@ -80,6 +80,14 @@ impl MatchQuery {
 }
 
 /// Lists the outputs at the tip that match an address, `POLICY.NAME`, `INDEX@TRANSACTION` or `*@TRANSACTION`.
+///
+/// A stake address is also a pattern. Only the patterns with a transaction work without `unspent`,
+/// and their `spent_at` has no `input_index` or `redeemer`. Other patterns answer 501. For spent
+/// outputs by address, Kupo itself would have to follow this node's Ogmios, which has not been
+/// tested.
+///
+/// There are no pages: above 32 MiB of outputs, the route answers 413. `resolve_hashes` reads the
+/// history index for a datum hash.
 #[utoipa::path(get, path = "/matches/{pattern}", tag = "kupo", params(("pattern" = String, Path), MatchQuery), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_matches(
     State(state): SharedState,

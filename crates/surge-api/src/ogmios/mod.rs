@@ -48,6 +48,45 @@ pub const SOCKET_PROFILE: SocketProfile = SocketProfile {
 
 /// Answers one JSON-RPC request of Ogmios 6. A WebSocket at the same path serves any number, and
 /// keeps the state of chain synchronization, mempool monitoring and `acquireLedgerState`.
+///
+/// | Protocol | Methods |
+/// |---|---|
+/// | Chain synchronization | `findIntersection`, `nextBlock` |
+/// | Submission | `submitTransaction`, `evaluateTransaction` |
+/// | Mempool | `acquireMempool`, `nextTransaction`, `hasTransaction`, `sizeOfMempool`, `releaseMempool` |
+/// | State | `acquireLedgerState`, `releaseLedgerState` |
+/// | `queryLedgerState/` | `tip`, `epoch`, `eraStart`, `eraSummaries`, `protocolParameters`, `utxo`, `rewardAccountSummaries`, `stakePools`, `liveStakeDistribution`, `treasuryAndReserves` |
+/// | `queryNetwork/` | `tip`, `blockHeight`, `startTime`, `genesisConfiguration` |
+///
+/// The differences from Ogmios 6.14:
+///
+/// - A block has the transactions of the endorser blocks that it commits, before its own, and
+///   `size` is their sum. Its JSON is about three times that size, up to about 100 MB. The outputs
+///   of the genesis are in no block; query them.
+/// - `?cbor=true` in the WebSocket's URL replaces `--include-transaction-cbor`. It makes blocks 1.7
+///   times as large, so raise the client's `maxPayload` to 256 MiB. Scripts, metadata and the
+///   mempool's transactions always have `cbor`.
+/// - A follower waits for a block that the node has not backfilled. A pruned block ends the
+///   connection with an error.
+/// - `acquireLedgerState` takes the confirmed block or a newer one. Once a later block is
+///   confirmed, queries answer 2003.
+/// - The mempool is that of the whole network, and `maxCapacity` is what the lane certifies in 20
+///   s.
+/// - A broken rule has Ogmios's code and data, for the first violation only. Any other refusal of a
+///   transaction, such as a conflict with a pending one, is 3997. In an overload, its `data` has
+///   `retryAfterSeconds`, and the prices of `/v1/fees` as `fees`.
+/// - Any other failure is -32000, with the HTTP status of the other routes as `data.statusCode`. A
+///   POST also has that status.
+/// - Governance, the treasury and the reserves do not exist. Their parameters are zero, and their
+///   queries unknown. `stakePools` has no relays or metadata. `eraSummaries` has six empty eras
+///   before Conway.
+/// - A metadatum has `json` only if that loses nothing, and if no key contains `__proto__` or
+///   `constructor`, at which the TypeScript client throws.
+///
+/// Each message is a request, which waits for the rate limit instead of failing. Pipelined
+/// submissions keep their order. A follower that does not read holds one block's transactions and 1
+/// MiB of text, and an acquired mempool holds its transactions; both count toward the client's
+/// quota. `utxo` answers 413 above 32 MiB of outputs, about 300,000 plain ones.
 #[utoipa::path(post, path = "/", tag = "ogmios", request_body = Object, responses((status = 200, body = Object)))]
 pub async fn call_method(
     State(state): SharedState,

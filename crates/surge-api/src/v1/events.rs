@@ -23,6 +23,14 @@ pub struct EventQuery {
 }
 
 /// Streams blocks, rollbacks and confirmations as server-sent events.
+///
+/// An event's id is a position on the chain, so `Last-Event-ID` resumes after any delay, after a
+/// restart and on any node. A node that never saw the client's fork rolls it back to its last
+/// confirmation. If a restart statement has undone a block that the client has confirmed, the
+/// request gets 400 with the height.
+///
+/// `/v1/blocks/{hash}/transactions` includes an event's `failed_transactions`. If that field is
+/// null, query the statuses.
 #[utoipa::path(
     get,
     path = "/v1/events",

@@ -62,6 +62,14 @@ struct FeedTransaction {
 }
 
 /// Streams the transactions that match any element of the filter, as server-sent events.
+///
+/// The events are those of `/v1/events`. An address matches the transactions that spend from or pay
+/// to it, and an asset those that move, mint or burn it. Every `rollback` is sent.
+///
+/// After blocks without a match, the feed sends a message with only a comment and an `id`, which
+/// the client should store. Up to its first `-`, an id is the height through which the stream has
+/// sent all confirmations. A pruned node resumes from any position that its history index covers,
+/// and answers 410 only if it has pruned a matching transaction after that position.
 #[utoipa::path(
     get,
     path = "/v1/feed",

@@ -64,6 +64,13 @@ pub struct OutputQuery {
 
 /// Lists the unspent outputs of an address in chain order. The header `Surge-Block` names the block
 /// that the page reflects. Under the prefix `/by-reference`, the list is sorted by reference instead.
+///
+/// The pages of one `block` form one list, even from different nodes. A block below the confirmed
+/// one gets 410.
+///
+/// Of two pending transactions that conflict, `pending` applies the one in an endorser block, else
+/// the one that this node admitted, else either. It validates the address's pending transactions
+/// for each request, so a batcher should use `/v1/feed/pending`.
 #[utoipa::path(get, path = "/v1/addresses/{address}/utxos", params(AddressPath, Paging, OutputQuery), responses((status = 200, body = Vec<UnspentOutput>)))]
 pub async fn list_unspent_outputs(
     State(state): SharedState,
@@ -129,6 +136,15 @@ pub async fn get_parameters(
 }
 
 /// Returns the minimum fee and the fee that currently lands in time.
+///
+/// For a transaction with scripts, certificates, withdrawals or large inputs, the surplus per byte
+/// is the greatest of those that apply:
+///
+/// | Transaction | Surplus |
+/// |---|---|
+/// | Any | The lesser of `recommended_surplus_per_byte` and `recommended_fee_per_byte - min_fee_per_byte` |
+/// | It runs Plutus scripts | `recommended_surplus_per_byte` |
+/// | It has a certificate, a pool update or a withdrawal above zero | `recommended_ranking_surplus_per_byte` |
 #[utoipa::path(get, path = "/v1/fees", responses((status = 200, body = Fees)))]
 pub async fn get_fees(State(state): SharedState) -> ApiResult<Json<Fees>> {
     state.get_fees().map(Json)

@@ -29,6 +29,16 @@ pub struct ProofQuery {
 }
 
 /// Returns a proof that a transaction is confirmed, which `surge verify` checks offline.
+///
+/// A proof has at most the last 420 changes of committee. A node that prunes still serves every
+/// proof.
+///
+/// | Status | Cause |
+/// |---|---|
+/// | 400 | The anchor precedes the block of the last restart statement, or is over 420 epochs old |
+/// | 404 | The transaction is not confirmed. Those of a void body, and those that an endorser block's bundles contain but that it does not select, never are |
+/// | 410 | Its block precedes protocol version 5 |
+/// | 503 | The node is behind the anchor, or lacks history since the transaction's block. At the end of an epoch, it can also wait one round for a certificate |
 #[utoipa::path(get, path = "/v1/transactions/{id}/proof", params(TransactionPath, ProofQuery), responses((status = 200, body = Object)))]
 pub async fn get_proof(
     State(state): SharedState,

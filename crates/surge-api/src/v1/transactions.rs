@@ -58,6 +58,18 @@ pub async fn submit_batch(
 
 /// Returns the status of a transaction that is on the chain, that this node has admitted, or that is
 /// valid in a bundle of another node.
+///
+/// Only a node that admitted the transaction or a descendant reports `expired`; any other then
+/// answers 404. A `pending` transaction always gets 200 when it is submitted again. One that is
+/// `suspended` can still land. The next block can bypass a certified endorser block, whose
+/// transactions are then `bundled` again. A void body confirms only the endorser blocks that it
+/// applies.
+///
+/// A pruned node still knows every status, except in a block that a release without the status
+/// `failed` confirmed, and whose bytes are lost. There, a transaction with one output may be a
+/// failed script's collateral return. It is `unavailable` until a peer has supplied the block,
+/// which the first query requests. This does not apply to protocol version 1 on a `pipelined`
+/// chain.
 #[utoipa::path(get, path = "/v1/transactions/{id}", params(TransactionPath), responses((status = 200, body = TransactionReport)))]
 pub async fn get_transaction_status(
     State(state): SharedState,

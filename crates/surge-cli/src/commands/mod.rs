@@ -20,6 +20,10 @@ const MAX_WORKER_THREAD_COUNT: usize = 4;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Runs one node.
+    ///
+    /// On SIGTERM or SIGINT, it answers the requests in progress, closes its connections and syncs
+    /// its store. If that takes 15 s, it exits with 1. It never waits for the reader of its log:
+    /// beyond 4,096 queued lines, it drops them.
     Node(node::NodeCommand),
     /// Creates a node's data directory from a backup.
     Restore(restore::RestoreCommand),
@@ -27,6 +31,11 @@ pub enum Command {
     #[command(subcommand)]
     Restart(restart::RestartCommand),
     /// Runs a local network with a funded faucet, until SIGINT or SIGTERM.
+    ///
+    /// The nodes have equal stake, and DIR/devnet.json lists them. The options are fixed when DIR
+    /// is created. A node that dies stays down until you run `surge node --config
+    /// DIR/node-INDEX/config.toml`. A devnet has no cold keys, so it keeps the protocol version of
+    /// its genesis.
     Devnet(devnet::DevnetCommand),
     /// Runs a scenario on real node processes, checks the promises and writes a report.
     Bench(scenario::BenchCommand),

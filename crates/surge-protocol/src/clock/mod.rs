@@ -4,6 +4,17 @@
 //! clock. It ignores a step until the peers' clocks confirm it, so a brief excursion neither fires
 //! timers nor makes a pool sign for a future slot. Peers can confirm the local wall clock, but
 //! never set the time.
+//!
+//! A step of over 1 s takes effect once the pools among the peers have that time and hold a tenth
+//! of their stake or include one that was drawn by stake; or after a minute if none disagrees; or
+//! once it has lasted as long as its own size. Until then the node signs nothing.
+//!
+//! It also signs nothing while most of its peers' stake, and every peer that it drew by stake, is
+//! over 1 s off. A pool's own stake counts for its clock, except behind relays, where it yields to
+//! a majority of them. If its newest block seems 24 block intervals old, and a relay or a peer that
+//! it drew by stake has about that block's time, a tie among its peers stops it too. Any peer
+//! suffices if over a quarter of all stake disagrees. That does not apply if the pool and the
+//! agreeing pools among its peers hold half of all stake.
 
 mod lateness;
 #[cfg(test)]

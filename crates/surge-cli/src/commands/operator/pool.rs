@@ -35,6 +35,13 @@ pub enum PoolCommand {
     },
     /// Registers the pool and its keys. For a registered pool, it changes the terms from the next
     /// epoch and cancels a retirement.
+    ///
+    /// It registers the account of `stake.skey`, and delegates it to the pool. Hold the pledge at
+    /// an address with that stake key.
+    ///
+    /// It changes the registered keys only if `pool.json` marks the new ones as recovered. The
+    /// first such command records there which keys they replace, so that it cannot undo a later
+    /// recovery. The same holds for `rotate-voting-key`.
     #[command(visible_alias = "update")]
     Register {
         #[command(flatten)]
@@ -43,6 +50,9 @@ pub enum PoolCommand {
         signers: Signers,
     },
     /// Schedules the pool's retirement, which returns the deposit to its account.
+    ///
+    /// --epoch is from 1 to 18 after the current one. If no other pool has stake by then, the last
+    /// active pools stay active until one has.
     Retire {
         /// The epoch at whose start the pool retires. It still forges and votes during that epoch.
         #[arg(long)]
@@ -65,8 +75,14 @@ pub enum PoolCommand {
         file: PathBuf,
     },
     /// Generates new keys for a directory that has only `cold.skey`. Run `update` afterwards.
+    ///
+    /// If `stake.skey` is lost too, a new account receives the future rewards, and the balance of
+    /// the old one is lost. If only a voting key is lost, run `rotate-voting-key` instead.
     Recover(KesOptions),
     /// Moves the rewards of the pool's account to the wallet.
+    ///
+    /// Submit a file of --build in the epoch of its build. Use --deregister only after the pool has
+    /// retired, or its rewards and its deposit go to the fee pot.
     Withdraw {
         /// Also closes the account and recovers its deposit.
         #[arg(long)]
@@ -75,10 +91,21 @@ pub enum PoolCommand {
         signers: Signers,
     },
     /// Prints the upcoming slots that the pool leads.
+    ///
+    /// Keep them secret. Under a minimum gap, only about a third of them yield a block. It fails if
+    /// the epoch does not use the VRF key of `keys.json`.
     Schedule(ScheduleCommand),
     /// Generates and registers a voting key, which the committee expects two epochs later.
+    ///
+    /// The node votes with the key that each committee lists, from `keys.json` or `voting-keys/`,
+    /// so installing an older copy of `keys.json` loses none.
     RotateVotingKey(Signers),
     /// Endorses a parameter change, which takes effect if 75% of stake endorses the same one.
+    ///
+    /// Endorsements are counted when the epoch before --epoch starts, so the transaction expires
+    /// then, even in a file of --build. The values must pass the limits of a genesis. A new
+    /// `protocol_version` cannot be combined with other changes, and the timing can change only
+    /// from version 5. GET /v1/parameters?slot=SLOT shows a scheduled change.
     Endorse {
         /// The first epoch with the new values: at least two after the current one.
         #[arg(long)]
@@ -106,6 +133,10 @@ struct Authority {
     #[command(flatten)]
     pool: PoolDirectory,
     /// Only builds the transaction, without the cold key, for `surge transaction sign`. It is valid for a day.
+    ///
+    /// A build never spends an input of another such file in the same directory or in the working
+    /// directory. If the wallet has no other funds, it spends that file's change, and a note says
+    /// which to submit first.
     #[arg(long, value_name = "FILE")]
     build: Option<PathBuf>,
 }

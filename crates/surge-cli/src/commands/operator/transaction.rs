@@ -32,6 +32,8 @@ pub struct TransactionFile {
 #[derive(clap::Subcommand)]
 pub enum TransactionCommand {
     /// Signs the file of `surge pool ... --build FILE`, and prints what it does. It needs no node.
+    ///
+    /// It refuses a key that the transaction does not need, and then leaves the file unchanged.
     Sign {
         #[command(flatten)]
         pool: PoolDirectory,

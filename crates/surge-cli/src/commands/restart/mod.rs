@@ -23,10 +23,28 @@ pub enum RestartCommand {
     /// Writes a statement that continues the chain from a block in this node's store.
     Create(CreateCommand),
     /// Signs a statement whose block this pool's store has executed. It needs no network.
+    ///
+    /// A signature changes nothing until an operator installs the result. --accept-history-loss is
+    /// also needed if a justified block is lost, because another node may have confirmed it.
     Sign(SignCommand),
     /// Combines the signatures of 75% of stake into the file that every operator installs.
     Combine(CombineCommand),
     /// Moves this node to the chain of a combined statement.
+    ///
+    /// The newest file contains all earlier statements. A pool that did not sign, or that installs
+    /// it after its start time, catches up from its peers.
+    ///
+    /// If the store has confirmed blocks above the statement's, this renames `store`, `replica` and
+    /// `history` to `*.discarded`, and keeps the pending transactions. The node then fetches the
+    /// chain from its peers, so some other node must have restored it. Delete those directories
+    /// once the chain confirms.
+    ///
+    /// If the node then reports `history_conflict`, its store has confirmed another fork below that
+    /// block: move the data directory away. Remove a `trusted_checkpoint` that names a lost block.
+    ///
+    /// If operators have installed different statements, and none has 75% of stake, those who
+    /// change must first delete the signing record and move the data directory away. Unless they
+    /// start before the start time, they then cast no vote, so restart that chain again at its tip.
     Install(InstallCommand),
 }
 

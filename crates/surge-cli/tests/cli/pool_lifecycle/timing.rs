@@ -1,4 +1,4 @@
-//! Pools move a running chain to a minimum gap, with the command of `docs/pools.md`.
+//! Pools move a running chain to a minimum gap, with the command of `CHANGELOG.md`.
 
 use surge_api::types::TimingReport;
 use surge_testbed::driver::NodeApi;

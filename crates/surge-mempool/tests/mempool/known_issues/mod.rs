@@ -1,4 +1,4 @@
-//! Expected failures: each test asserts the correct behaviour for a known issue of the README.
+//! Expected failures: each test asserts the correct behaviour for a bug of `docs/known-issues.md`.
 
 mod contests;
 mod pending_states;

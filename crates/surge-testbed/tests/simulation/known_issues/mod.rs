@@ -1,4 +1,4 @@
-//! Expected failures: each test asserts the correct behaviour for a known issue of the README.
+//! Expected failures: each test asserts the correct behaviour for a bug of `docs/known-issues.md`.
 //!
 //! Any change of the node can alter the outcome of one run, so each test has several seeds or leader
 //! schedules. It ends at the first one that fails.
