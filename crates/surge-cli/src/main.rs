@@ -52,11 +52,30 @@ fn main() -> ExitCode {
 #[cfg(test)]
 mod tests {
     use clap::Parser;
+    use surge_node::NodeConfig;
+
+    #[test]
+    fn example_configuration_has_valid_keys_and_states_the_defaults() {
+        let example = include_str!("../../../packaging/config.example.toml");
+        let parse_config = |text: &str| {
+            let config: NodeConfig = toml::from_str(text).unwrap();
+            toml::to_string(&config).unwrap()
+        };
+        let (required_keys, _) = example.split_once("\n[peers]").unwrap();
+        assert_eq!(parse_config(example), parse_config(required_keys));
+        // A disabled setting has no space after its `#`.
+        let lines = example.lines().filter(|line| !line.starts_with("# "));
+        let settings = Vec::from_iter(lines.map(|line| line.trim_start_matches('#')));
+        assert!(parse_config(&settings.join("\n")).contains("[gateway_pool]"));
+    }
 
     #[test]
     fn every_documented_operator_command_has_valid_and_complete_arguments() {
         let pages = [
+            include_str!("../../../README.md"),
             include_str!("../../../CHANGELOG.md"),
+            include_str!("../../../docs/first-transaction.md"),
+            include_str!("../../../docs/gateway-pool.md"),
             include_str!("../../../docs/operating.md"),
             include_str!("../../../docs/pools.md"),
             include_str!("../../../docs/proofs.md"),
@@ -67,6 +86,7 @@ mod tests {
         let variables = [
             ("$EPOCH", "9"),
             ("$ALICE", &address),
+            ("$BOB", &address),
             ("$OPERATOR", &address),
             ("$POOL", &"00".repeat(28)),
             ("$TX", &"00".repeat(32)),
