@@ -30,8 +30,8 @@ late block splits the honest votes. The model counts disjoint private forks that
 | 28, for comparison | None in 2 million blocks | None | 0.018 | 1.9 | 15 |
 
 1. **A faulty fifth turns it off.** It would give 20 s only while nobody attacks, and clients would still have to plan for 54 s.
-2. **It costs a third reversal.** A fast nominee needs the same weight, or a withheld justification overrides the chain. The [exemption](cool-down-exemption.md) has used the margin: at the limit of the delay budget, settlement falls
-   from 42.8% to 41.9%. Either the exemption goes, or `security_parameter` grows from 7,855 to at least 9,500, and every cool-down with it.
+2. **It costs a second reversal.** A fast nominee needs the same weight, or a withheld justification overrides the chain. After its reversal, the slow path would justify a nominee that the abandoned fork
+   can displace, which is why the [exemption](cool-down-exemption.md) was removed.
 3. **Pools disagree on the suspension.** Those that were offline during the reversal keep nominating at the small depth. A link has one nominee, so if between 25% and 75% of stake is suspended, no link has a quorum,
    and the slow path stops too. The fast nominee would need a vote of its own, as a step has. That vote may name a new block, so a withholder could collect two nominations per round, which the model check of nominations forbids.
 4. **`confirmed` would no longer imply 28 blocks of depth**, on which the evidence for absences relies.

@@ -9,7 +9,7 @@ import random
 import statistics
 from collections import deque
 
-from settlement_model import Rule, find_stake_bound
+from settlement_model import Rule
 
 SLOT_S = 0.125
 RULE = Rule(min_gap_slots=8, slots_per_election=4, honest_gap_slots=8, depth=7855)
@@ -76,10 +76,6 @@ def main() -> None:
         rates = (compute_reversals_per_hour(depth, stake) for stake in STAKES)
         cells = (f"{rate:.3g} ({1 / (1 + rate * SUSPENSION_H):.1%})" for rate in rates)
         print(depth, *cells, sep=" | ")
-    print("\nSettlement bound at a mean excess of 100 ms, by security_parameter: 2 reversals | 3")
-    for depth in (7855, 9500, 10_500):
-        rule = Rule(RULE.min_gap_slots, RULE.slots_per_election, RULE.min_gap_slots + 0.8, depth)
-        print(depth, *(f"{find_stake_bound(rule, count):.1%}" for count in (2, 3)), sep=" | ")
 
 
 if __name__ == "__main__":

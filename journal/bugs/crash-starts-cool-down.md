@@ -7,7 +7,7 @@ With all stake connected again, every node reported `cool_down`.
 
 **Cause.** The pool saw what a withholding attack shows: a late nomination that it had signed, whose nominee its chain omitted.
 
-**Fixed only under a minimum gap**, by [a different exemption](../cool-down-exemption.md). Under plain Praos, an exemption was built, passed the script that reproduces the fault, and was removed, because it weakens settlement by depth. It is at 86ee87e.
+**Not fixed.** Under a minimum gap, [a different exemption](../cool-down-exemption.md) permitted a reversal of any depth, and was removed. Under plain Praos, an exemption was built, passed the script that reproduces the fault, and was removed, because it weakens settlement by depth. It is at 86ee87e.
 
 A pool knows one thing that an attack does not cause: its last signature before the start was in that round. But a withholder can wait for such a crash, or cause it. Every reversal that starts no cool-down
 adds the blocks that it discards to the adversary's free lead of 128.
@@ -24,4 +24,4 @@ The bounds are calculated, with the Chernoff bound of a block race at a risk of 
 
 **Model check.** `checkpoint_model/cool_down.rs` gives 49% of stake every fork, the choice of signers, and the choice of crashes. The cool-down permits one reversal. With the exemption for crashes, it finds four.
 
-**Tests.** `pool_that_missed_a_certificate_in_a_crash_nominates_again_after_a_partition` and `pool_that_a_partition_cut_off_from_a_certificate_nominates_again` pass on a chain with a gap.
+**Tests.** `pool_that_missed_a_certificate_in_a_crash_nominates_again_after_a_partition` and `pool_that_a_partition_cut_off_from_a_certificate_nominates_again` are expected failures.

@@ -4,6 +4,9 @@
 //! pools, which they choose. They publish or withhold it, win every fork above the public nominee,
 //! and choose the rounds in which signers crash. The honest pools are connected, but one of them may
 //! receive a timely renewal before the late nomination that the other two renew.
+//!
+//! The model has no chain lengths. It thus omits that any exemption also lets the abandoned fork displace a
+//! nominee whose justification is withheld, which `tests/node/nomination.rs` of `surge-protocol` checks.
 
 use stateright::{Checker, Model, Property};
 use surge_consensus::{CheckpointLink, FinalityState, Round};
@@ -36,13 +39,13 @@ struct State {
 /// Which reversal starts no cool-down at a pool.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Exemption {
-    /// The rule of plain Praos.
+    /// The rule of every chain.
     None,
     /// Rejected: the first after a crash in the round of the nomination.
     FirstCrash,
     /// Rejected: the first by a late nomination that the pool has signed.
     FirstSigned,
-    /// The rule of a chain with a gap: the first that the pool sees.
+    /// Rejected: the first that the pool sees.
     FirstObserved,
 }
 
@@ -179,7 +182,7 @@ impl Model for CoolDownModel {
 }
 
 #[test]
-fn cool_down_permits_one_reversal_and_two_with_the_exemption() {
+fn cool_down_permits_one_reversal_and_each_exemption_permits_more() {
     for (exemption, expected_count) in [
         (Exemption::None, 1),
         (Exemption::FirstObserved, 2),

@@ -1,8 +1,8 @@
-//! Detects that the pool has switched to a fork that omits a nominee.
+//! Detects that the pool has switched to a fork that omits a block that it voted to nominate.
 
 use std::{collections::BTreeSet, iter};
 
-use surge_consensus::{BlockHash, Checkpoint, CheckpointCertificate, CheckpointLink, Height};
+use surge_consensus::{BlockHash, Checkpoint, CheckpointCertificate};
 use surge_core::{ChainView, RecoveredState};
 use surge_ledger::PoolId;
 
@@ -44,34 +44,18 @@ impl DepartureDetector {
         self.orphaned_hashes = None;
     }
 
-    /// Returns whether the pool signed `certificate`.
-    pub fn has_signed(&self, view: &ChainView, certificate: &CheckpointCertificate) -> bool {
-        let seat =
-            (self.pool_id).and_then(|id| get_committee(view, &certificate.link)?.find_seat(&id));
-        seat.is_some_and(|seat| certificate.certificate.signers.contains(seat.into()))
-    }
-
-    /// Returns whether the pool's chain omits the nominee of `link`.
-    pub fn omits_nominee(&self, view: &ChainView, link: &CheckpointLink) -> bool {
+    /// Returns whether the pool signed `certificate`, and its chain omits the nominee.
+    pub fn has_left_nominee(&self, view: &ChainView, certificate: &CheckpointCertificate) -> bool {
+        let link = certificate.link;
+        let seat = (self.pool_id).and_then(|id| get_committee(view, &link)?.find_seat(&id));
         let mut blocks = iter::once(&view.confirmed).chain(&view.unconfirmed);
-        link.target.height >= view.confirmed.height
+        seat.is_some_and(|seat| certificate.certificate.signers.contains(seat.into()))
+            && link.target.height >= view.confirmed.height
             && link
                 .nominee
                 .is_some_and(|nominee| match &self.orphaned_hashes {
                     Some(hashes) => hashes.contains(&nominee),
                     None => !blocks.any(|block| block.hash == nominee),
                 })
-    }
-
-    /// Returns whether the pool may omit a nominee only because it is behind. A rival fork is
-    /// `confirmation_depth` above the target, and half of that allows for its execution.
-    pub fn is_behind(
-        &self,
-        view: &ChainView,
-        link: &CheckpointLink,
-        confirmation_depth: Height,
-    ) -> bool {
-        self.orphaned_hashes.is_none()
-            && view.tip().height < link.target.height + confirmation_depth / 2
     }
 }

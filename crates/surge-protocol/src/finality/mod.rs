@@ -12,7 +12,6 @@ mod exchange;
 mod history_filter;
 mod message;
 mod proofs;
-mod reversal;
 mod rounds;
 mod signing_record;
 mod steps;
@@ -30,7 +29,6 @@ use surge_ledger::{PoolId, Slot};
 
 pub use exchange::FinalityJobResult;
 pub use message::FinalityMessage;
-pub use reversal::Reversal;
 pub use signing_record::SigningRecord;
 
 use crate::chain::Checkpoints;
@@ -125,7 +123,6 @@ impl Finality {
                 stored_round,
                 DepartureDetector::new(pool_id, recovered, durable.state.justified),
                 record.cool_down_end_round,
-                record.last_reversal,
             ),
             recorded,
             record_state: match is_record_stale {
@@ -308,7 +305,6 @@ impl Finality {
         effects.emit(Output::WriteSigningRecord(SigningRecord {
             certificates: recorded.list_certificates(),
             cool_down_end_round: self.rounds.cool_down_end_round,
-            last_reversal: self.rounds.last_reversal,
             has_unknown_votes: self.has_unknown_votes(),
             restart: (self.restart.as_ref()).map(|installed| installed.restart.clone()),
             signed_era_id: self.signed_era_id,

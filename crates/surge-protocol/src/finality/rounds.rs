@@ -13,9 +13,7 @@ use super::{
     Proofs,
     departures::DepartureDetector,
     evidence::{Handover, Heartbeats, has_every_majority},
-    get_committee, get_max_snapshot_index,
-    reversal::{Reversal, count_cool_down_rounds},
-    steps,
+    get_committee, get_max_snapshot_index, steps,
 };
 use crate::Effects;
 use crate::votes::VotePool;
@@ -46,7 +44,6 @@ pub(super) struct Rounds {
     pub departures: DepartureDetector,
     /// In the genesis's series.
     pub cool_down_end_round: Round,
-    pub last_reversal: Option<Reversal>,
     /// The link of `open_link`'s round with its nominee, if pools in a cool-down may omit that.
     contested_link: Option<CheckpointLink>,
     /// The newest round in which this pool, or enough stake to block a quorum, omitted the nominee.
@@ -60,7 +57,6 @@ impl Rounds {
         stored_round: Round,
         departures: DepartureDetector,
         cool_down_end_round: Round,
-        last_reversal: Option<Reversal>,
     ) -> Self {
         Self {
             voter: CheckpointVoter::new(config.get_round(signing_floor)),
@@ -74,7 +70,6 @@ impl Rounds {
             stored_round,
             departures,
             cool_down_end_round,
-            last_reversal,
             contested_link: None,
             cool_down_round: None,
         }
@@ -178,7 +173,7 @@ impl Rounds {
     }
 
     /// Starts a cool-down if the pool voted for the newest nomination, `certificate`, and left its
-    /// nominee for a longer fork before the certificate arrived, unless that [`Reversal`] is exempt.
+    /// nominee for a longer fork before the certificate arrived.
     ///
     /// Returning to that nominee discards honest blocks, which helps the withholder win the next
     /// fork. Without new nominees it cannot repeat that until the honest chain has regained its lead.
@@ -190,21 +185,11 @@ impl Rounds {
         certificate: &CheckpointCertificate,
     ) {
         let (link, round) = (certificate.link, self.config.get_round(now));
-        let round_count = count_cool_down_rounds(&self.config, view.tip());
-        let depth = self.config.get_block_timing(view.tip()).confirmation_depth;
-        let has_signed = self.departures.has_signed(view, certificate);
-        let is_reversal = self.departures.omits_nominee(view, &link)
-            && (has_signed || !self.departures.is_behind(view, &link, depth));
-        if is_reversal {
-            let previous = self.last_reversal;
-            self.last_reversal = Some(Reversal::new(
-                &self.config,
-                previous,
-                &link,
-                view.tip(),
-                now,
-            ));
-        }
+        let timing = self.config.get_block_timing(view.tip());
+        let slot_count = timing.security_parameter * timing.slots_per_block;
+        let round_count = self
+            .config
+            .get_round(self.config.get_slot_start(slot_count));
         if !self.config.has_round_ended(link.target.round, 1, now) {
             let nomination_time = self.config.get_round_start(link.target.round);
             if self.config.get_round(nomination_time) + round_count > self.cool_down_end_round {
@@ -212,18 +197,7 @@ impl Rounds {
             }
             return;
         }
-        if !(is_reversal && has_signed) {
-            return;
-        }
-        if self
-            .last_reversal
-            .is_some_and(|reversal| reversal.is_exempt())
-        {
-            tracing::warn!(
-                link.target.round,
-                "a checkpoint certificate arrived late during a deep fork; another within security_parameter blocks starts a cool-down"
-            );
-        } else {
+        if self.departures.has_left_nominee(view, certificate) {
             self.cool_down_end_round = round + round_count;
             tracing::warn!(
                 link.target.round,

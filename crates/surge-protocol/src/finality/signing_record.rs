@@ -4,8 +4,6 @@ use minicbor::{Decode, Encode};
 use surge_consensus::{Checkpoint, CheckpointCertificate, RestartStatement, Round, SignedRestart};
 use surge_crypto::{Hash32, codec};
 
-use super::Reversal;
-
 /// What a node must remember even if it loses its data directory. Drivers keep it beside the keys.
 ///
 /// A node signs and answers nothing until its chain contains the recorded checkpoints. A pool then
@@ -19,8 +17,6 @@ pub struct SigningRecord {
     pub certificates: Vec<CheckpointCertificate>,
     /// The pool nominates no block before this round.
     pub cool_down_end_round: Round,
-    /// Decides whether the next late nomination starts a cool-down.
-    pub last_reversal: Option<Reversal>,
     /// Whether the pool may have voted in the current era from a source that `certificates` lack.
     pub has_unknown_votes: bool,
     /// The restart that the operator has installed.
@@ -50,8 +46,6 @@ struct StoredRecord {
     restart: Option<SignedRestart>,
     #[n(11)]
     signed_era_id: Option<Hash32>,
-    #[n(12)]
-    last_reversal: Option<Reversal>,
 }
 
 impl StoredRecord {
@@ -86,7 +80,6 @@ impl SigningRecord {
             has_unknown_votes: stored.has_unknown_votes.is_some() || stored.has_incomplete_reset(),
             certificates: stored.certificates,
             cool_down_end_round: stored.cool_down_end_round,
-            last_reversal: stored.last_reversal,
             restart: stored.restart,
             signed_era_id: stored.signed_era_id,
         })
@@ -96,7 +89,6 @@ impl SigningRecord {
         codec::encode(&StoredRecord {
             certificates: self.certificates.clone(),
             cool_down_end_round: self.cool_down_end_round,
-            last_reversal: self.last_reversal,
             has_unknown_votes: self.has_unknown_votes.then_some(true),
             restart: self.restart.clone(),
             signed_era_id: self.signed_era_id,

@@ -4,7 +4,10 @@ use surge_core::ChainPoint;
 use surge_protocol::finality::SigningRecord;
 
 use crate::{
-    confirmation::create_proof, harness::create_status, sync_status::create_confirmed_chain,
+    confirmation::{certify_link, create_proof},
+    harness::create_status,
+    nomination::{GAP_SLOTS, certify_last_vote, vote_for_first_nominee_with_gap},
+    sync_status::create_confirmed_chain,
 };
 
 #[test]
@@ -65,12 +68,39 @@ fn pool_without_a_record_and_with_a_clock_just_before_the_genesis_casts_no_surro
 
 #[test]
 #[should_panic(expected = "the pool nominates no block")]
-fn pool_without_a_gap_nominates_again_after_a_partition() {
-    crate::reversals::assert_nomination_after_partition(surge_consensus::PRAOS_GAP_SLOTS);
+fn pool_that_a_partition_cut_off_from_a_certificate_nominates_again() {
+    let (mut harness, _, link) = vote_for_first_nominee_with_gap(GAP_SLOTS);
+    let fork = harness.create_fork(&harness.network.genesis_block.clone(), 23);
+    harness.announce_tip(&fork[22]);
+    let certificate = certify_link(&harness.network, link, 0..4);
+    harness.send_message(create_status(Some(certificate)));
+    assert!(
+        (0..12).any(|_| certify_last_vote(&mut harness).nominee.is_some()),
+        "the pool nominates no block"
+    );
 }
 
 #[test]
 #[should_panic(expected = "the pool nominates no block")]
-fn pool_without_a_gap_nominates_again_after_a_crash_in_a_partition() {
-    crate::reversals::assert_nomination_after_crash(surge_consensus::PRAOS_GAP_SLOTS);
+fn pool_that_missed_a_certificate_in_a_crash_nominates_again_after_a_partition() {
+    let (mut harness, blocks, link) = vote_for_first_nominee_with_gap(GAP_SLOTS);
+    // It crashes before the certificate arrives, and restarts on the other side of the partition.
+    let genesis = harness.network.genesis_block.clone();
+    harness.restart_node(true, ChainPoint::from(&*genesis));
+    let fork = harness.create_fork(&genesis, 23);
+    harness.announce_tip(&fork[22]);
+    assert_eq!(harness.get_tip().hash, fork[22].hash);
+
+    harness.send_message(create_status(Some(certify_link(
+        &harness.network,
+        link,
+        0..4,
+    ))));
+    let extension = harness.create_fork(&blocks[21], 30);
+    harness.announce_tip(&extension[29]);
+    assert_eq!(harness.get_tip().hash, extension[29].hash);
+    assert!(
+        (0..12).any(|_| certify_last_vote(&mut harness).nominee.is_some()),
+        "the pool nominates no block"
+    );
 }

@@ -23,7 +23,6 @@ mod readiness;
 mod repair;
 mod required_blocks;
 mod restart;
-mod reversals;
 mod snapshot_sync;
 mod sync_status;
 mod unflooded_headers;

@@ -8,7 +8,8 @@ use crate::{
     harness::{Harness, create_status},
 };
 
-pub const SECURITY_PARAMETER: u64 = 100;
+const SECURITY_PARAMETER: u64 = 100;
+pub const GAP_SLOTS: u64 = 8;
 
 fn create_harness(min_gap_slots: u64) -> Harness {
     Harness::with_genesis(ChainRule::Pipelined, |genesis| {
@@ -83,7 +84,6 @@ fn withheld_certificate_reverts_no_chain_that_leads_by_more_than_the_nominee_wei
     }
 }
 
-/// Under plain Praos, the first reversal starts a cool-down.
 fn vote_for_first_nominee() -> (Harness, Vec<std::sync::Arc<AppliedBlock>>, CheckpointLink) {
     vote_for_first_nominee_with_gap(PRAOS_GAP_SLOTS)
 }
@@ -232,5 +232,39 @@ fn cool_down_survives_a_crash_that_stores_the_nomination_but_not_the_signing_rec
             harness.signing_record.cool_down_end_round > 0,
             has_left_nominee
         );
+    }
+}
+
+/// After a reversal, the abandoned fork can be one block short of displacing the nominee. A vote that
+/// justifies the nominee would then give the withholder a certificate that overrides any length.
+#[test]
+fn late_nomination_yields_no_certificate_that_reverts_more_than_the_nominee_weight() {
+    for min_gap_slots in [PRAOS_GAP_SLOTS, GAP_SLOTS] {
+        let (mut harness, blocks, nomination) = vote_for_first_nominee_with_gap(min_gap_slots);
+        let genesis = harness.network.genesis_block.clone();
+        let fork = harness.create_fork(&genesis, 21 + 2 * NOMINEE_WEIGHT);
+        let (tied_blocks, later_blocks) = fork.split_at(21 + NOMINEE_WEIGHT as usize);
+        for batch in tied_blocks.chunks(25) {
+            harness.announce_tip(batch.last().unwrap());
+        }
+        let certificate = certify_link(&harness.network, nomination, 0..4);
+        harness.send_message(create_status(Some(certificate)));
+        harness.announce_tip(&blocks[21]);
+        harness.run_rounds(1);
+        assert_eq!(harness.get_tip().hash, blocks[21].hash);
+
+        // The withholder completes each certificate in public, until a vote justifies the nominee.
+        let mut links = (0..6).map(|_| certify_last_vote(&mut harness));
+        let justification = links.find(|link| link.target.block == blocks[0].hash);
+        let withheld = justification.unwrap_or(*harness.voted_links.last().unwrap());
+        for batch in later_blocks.chunks(25) {
+            harness.announce_tip(batch.last().unwrap());
+        }
+        let tip = harness.get_tip();
+        assert_eq!(tip.hash, fork.last().unwrap().hash);
+        let certificate = certify_link(&harness.network, withheld, 0..4);
+        harness.send_message(create_status(Some(certificate)));
+        harness.run_rounds(1);
+        assert_eq!(harness.get_tip().height, tip.height, "gap {min_gap_slots}");
     }
 }
