@@ -1,7 +1,7 @@
 """Credits deposits of ada and tokens exactly once, and only when their block is confirmed.
 
-An output whose transaction spends from the same deposit address is change, and is not credited. So
-sweep to an address that is no account, and do not pay a withdrawal to an account from that
+An output whose transaction spends from the same deposit address is change, and is not credited.
+So sweep to an address that is no account, and do not pay a withdrawal to an account from that
 account's outputs.
 """
 
