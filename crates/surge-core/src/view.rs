@@ -71,6 +71,17 @@ impl ChainView {
             .is_some_and(|own| own.hash == block.hash)
     }
 
+    /// Returns the ledger of `anchor` after the EBs that later blocks have committed, but without those
+    /// blocks' own transactions. An EB of that anchor is valid on it, after its uncommitted ancestors.
+    pub fn build_endorser_ledger(&self, anchor: &AppliedBlock) -> LedgerState {
+        (self.unconfirmed.iter())
+            .filter(|block| block.height > anchor.height)
+            .flat_map(|block| &block.endorser_blocks)
+            .fold(anchor.ledger.clone(), |ledger, applied| {
+                ledger.assume_diff(&applied.eb.diff)
+            })
+    }
+
     /// Returns the blocks of an earlier view that a fork switch has undone, oldest first.
     pub fn get_undone_blocks<'a>(&self, previous: &'a Self) -> &'a [Arc<AppliedBlock>] {
         let common_count = (previous.unconfirmed).partition_point(|block| {

@@ -54,19 +54,18 @@ impl Endorsement {
 
     pub(super) fn update_branches(&mut self, now: Timestamp) {
         let tip = self.view.tip();
-        let live_branch = self
-            .graph
-            .collect_branch(tip, self.graph.find_live_end(tip).id);
+        let live_branch = self.graph.collect_branch(tip, self.find_live_end().id);
         let is_recent = |slot| {
             now <= self.config.get_slot_start(slot)
                 + Duration::from_millis(self.config.lane.max_commit_age_ms)
         };
-        // A gap may lie below `eb_tip`, or among the tip's own follow-ups.
+        // A gap may lie below `eb_tip`, or among the announcer's own follow-ups.
+        let announcer_hash = self.get_announcer().hash;
         let own_entries = self
             .graph
             .entries
             .values()
-            .filter(|entry| entry.announcement.anchor == tip.hash);
+            .filter(|entry| entry.announcement.anchor == announcer_hash);
         let mut gaps =
             own_entries.filter_map(|entry| self.graph.collect_branch(tip, Some(entry.id)).err());
         let gap = live_branch.as_ref().err().copied().or_else(|| gaps.next());

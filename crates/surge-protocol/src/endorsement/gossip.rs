@@ -231,18 +231,18 @@ impl Endorsement {
         effects.now <= entry.get_vote_deadline() && self.is_within_election_limit(entry)
     }
 
-    /// An election permits two follow-ups per index, for as long as its block may be the tip.
+    /// An election permits two follow-ups per index, for as long as its block may be the announcer.
     fn is_within_election_limit(&self, entry: &PendingEb) -> bool {
         self.equivocations
             .has_capacity(&entry.anchor.header, entry.announcement.index)
-            && !self.is_superseded(&entry.anchor, entry.slot)
+            && !self.is_superseded(&entry.anchor, entry.slot, entry.receipt_time)
     }
 
     /// Returns whether `entry` fills the gap in the live branch. Beyond the limit of its election,
-    /// the tip or a certified child must name it, because a producer cannot multiply those.
+    /// the announcer or a certified child must name it, because a producer cannot multiply those.
     fn is_requested_ancestor(&self, entry: &PendingEb) -> bool {
         let id = Some(entry.id);
-        let eb_tip = self.view.tip().header.as_ref().and_then(|tip| tip.eb_tip);
+        let eb_tip = (self.get_announcer().header.as_ref()).and_then(|header| header.eb_tip);
         let is_named_by = |child: &PendingEb| {
             child.announcement.parent == id
                 && child.may_follow(Some(entry.record))
@@ -250,17 +250,5 @@ impl Endorsement {
         };
         self.missing_ancestor == id
             && (eb_tip == id || self.graph.entries.values().any(is_named_by))
-    }
-
-    /// Returns whether the anchor's producer must have seen a longer chain by `slot`.
-    pub(super) fn is_superseded(&self, anchor: &Anchor, slot: surge_ledger::Slot) -> bool {
-        let delta_slots = self
-            .config
-            .get_timing(&anchor.context.parameters)
-            .delta_slots;
-        let mut headers = self.view.tip().anchors().iter().map(|other| &other.header);
-        headers.any(|header| {
-            header.height > anchor.header.height && header.slot + 2 * delta_slots < slot
-        })
     }
 }

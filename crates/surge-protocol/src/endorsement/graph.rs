@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, iter, sync::Arc, time::Duration};
 
 use surge_consensus::{
-    Anchor, Announcement, AnnouncementId, AppliedBlock, Certificate, ChainConfig, ChainRule,
-    CommittedEb, EbData, FollowUp, Header, Manifest, Timestamp, Timing, ValidatedEb,
+    Anchor, Announcement, AnnouncementId, AppliedBlock, BlockHash, Certificate, ChainConfig,
+    ChainRule, CommittedEb, EbData, FollowUp, Header, Manifest, Timestamp, Timing, ValidatedEb,
     check_eb_order,
 };
 use surge_core::{ChainView, JobId, PeerId, WriteTicket, limits::EndorsementLimits};
@@ -44,6 +44,7 @@ pub(super) struct PendingEb {
     pub slot: Slot,
     /// The start of `slot`.
     pub time: Timestamp,
+    pub receipt_time: Timestamp,
     /// `None` for the announcement in the anchor's header.
     pub follow_up: Option<FollowUp>,
     /// The peer that sent the announcement first, until the node has asked it for the manifest.
@@ -102,6 +103,7 @@ impl PendingEb {
             anchor,
             slot,
             time,
+            receipt_time,
             follow_up,
             upstream: None,
             validation_delay: None,
@@ -185,12 +187,12 @@ pub(super) struct MissingAncestor(pub AnnouncementId);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LiveEnd {
     pub id: Option<AnnouncementId>,
-    /// The first index at which the tip's producer may choose another parent than `id`.
+    /// The first index at which the announcer may choose another parent than `id`.
     min_cut_index: u16,
 }
 
 impl LiveEnd {
-    /// Returns whether the tip's announcement `index`, a child of `parent`, becomes the live end.
+    /// Returns whether the announcer's announcement `index`, a child of `parent`, becomes the live end.
     pub fn accepts_announcement(self, index: u16, parent: Option<AnnouncementId>) -> bool {
         parent == self.id || index >= self.min_cut_index
     }
@@ -242,13 +244,14 @@ impl AnnouncementGraph {
         Ok(ordered.collect())
     }
 
-    /// Follows the tip's own announcements from its `eb_tip`, as far as their ancestry is known.
-    pub fn find_live_end(&self, tip: &AppliedBlock) -> LiveEnd {
-        self.find_live_end_of(tip.header.as_ref(), tip)
-    }
-
-    /// Does the same for `header`, which is that of `tip` or of an unexecuted descendant.
-    pub fn find_live_end_of(&self, header: Option<&Header>, tip: &AppliedBlock) -> LiveEnd {
+    /// Follows the announcer's own announcements from its `eb_tip`, as far as their ancestry is known.
+    /// `announcer` has its header and the hash of the previous announcer.
+    pub fn find_live_end(
+        &self,
+        announcer: Option<(&Header, BlockHash)>,
+        tip: &AppliedBlock,
+    ) -> LiveEnd {
+        let header = announcer.map(|(header, _)| header);
         let mut own: Vec<_> = self
             .entries
             .values()
@@ -261,7 +264,8 @@ impl AnnouncementGraph {
             min_cut_index: 1,
         };
         // The first announcement ends the handover, and may choose its parent as a header does.
-        let mut predecessor = header.and_then(|header| self.find_predecessor_end(header));
+        let mut predecessor =
+            announcer.and_then(|(header, hash)| self.find_predecessor_end(header, hash));
         for entry in own {
             let Announcement { index, parent, .. } = entry.announcement;
             let is_whole =
@@ -282,11 +286,15 @@ impl AnnouncementGraph {
         end
     }
 
-    /// Under a minimum gap, returns the last EB with which the producer of the parent of `header`
-    /// has extended its `eb_tip` before it could know of that header.
-    fn find_predecessor_end(&self, header: &Header) -> Option<AnnouncementId> {
+    /// Under a minimum gap, returns the last EB with which the producer of `predecessor_hash`
+    /// has extended the `eb_tip` of `header` before it could know of that header.
+    fn find_predecessor_end(
+        &self,
+        header: &Header,
+        predecessor_hash: BlockHash,
+    ) -> Option<AnnouncementId> {
         let is_inherited = |entry: &&PendingEb| {
-            entry.announcement.anchor == header.parent_hash
+            entry.announcement.anchor == predecessor_hash
                 && entry.timing.has_gap()
                 && entry.slot <= header.slot + entry.timing.delta_slots
         };

@@ -11,7 +11,7 @@ use surge_ledger::Slot;
 use super::{Endorsement, graph::PendingEb};
 
 impl Endorsement {
-    /// Returns whether the tip's producer may have further EBs in flight at `slot`, which an
+    /// Returns whether the announcer may have further EBs in flight at `slot`, which an
     /// announcement in a child's header would abandon.
     pub(super) fn is_tip_announcing(&self, now: Timestamp, slot: Slot) -> bool {
         let newest = (self.live_branch.last()).and_then(|id| self.graph.entries.get(id));
@@ -22,16 +22,16 @@ impl Endorsement {
         })
     }
 
-    /// Returns whether the tip's producer must still expect an EB of its predecessor, or a sibling.
+    /// Returns whether the announcer must still expect an EB of its predecessor, or a sibling.
     pub(super) fn is_handover_open(&self, now: Timestamp, slot: Slot) -> bool {
-        let tip = self.view.tip();
+        let announcer = self.get_announcer();
         let has_later_parent = (self.live_branch.last())
             .and_then(|id| self.graph.entries.get(id))
-            .is_some_and(|entry| entry.announcement.anchor != tip.hash && entry.slot > slot);
-        self.config.get_block_timing(tip).has_gap()
-            && (tip.header.as_ref()).is_some_and(|header| header.proposal.is_none())
+            .is_some_and(|entry| entry.announcement.anchor != announcer.hash && entry.slot > slot);
+        self.config.get_block_timing(announcer).has_gap()
+            && (announcer.header.as_ref()).is_some_and(|header| header.proposal.is_none())
             && (has_later_parent
-                || now < self.config.get_slot_start(tip.slot) + self.limits.handover_delay)
+                || now < self.config.get_slot_start(announcer.slot) + self.limits.handover_delay)
     }
 
     /// Returns the age at which a producer bypasses `entry` if it has not validated it. A tenure under

@@ -1,8 +1,9 @@
 //! Announcements of endorser blocks (EBs), their validation and the decision to vote.
 //!
-//! The live branch is the ancestry of the tip's newest announcement, or else of its `eb_tip`.
+//! The live branch is the ancestry of the [announcer]'s newest announcement, or else of its `eb_tip`.
 //! Voters vote only on it. A producer continues it as far as it is usable.
 
+mod announcer;
 mod branch;
 mod budget;
 mod echo;

@@ -74,9 +74,12 @@ impl BlockPlan {
 impl Endorsement {
     /// Returns the `eb_tip` of a child of the unexecuted block `parent`, which keeps the branch live.
     pub fn find_newest_announcement(&self, parent: &Header) -> Option<AnnouncementId> {
-        self.graph
-            .find_live_end_of(Some(parent), self.view.tip())
-            .id
+        let is_skipped = self.config.get_block_timing(self.view.tip()).has_gap()
+            && self.equivocations.has_equivocated(parent);
+        match is_skipped {
+            true => self.find_live_end().id,
+            false => self.find_live_end_of(Some(parent)).id,
+        }
     }
 
     /// Plans a child of the tip at `slot`.
@@ -159,7 +162,7 @@ impl Endorsement {
         commits
     }
 
-    /// Plans a follow-up of the tip at `slot`. Returns `None` if none is due, or if its parent is
+    /// Plans a follow-up of the announcer at `slot`. Returns `None` if none is due, or if its parent is
     /// not validated yet.
     pub fn plan_follow_up(
         &self,
@@ -169,8 +172,15 @@ impl Endorsement {
         index: u16,
     ) -> Option<AnnouncementPlan> {
         let branch = self.select_branch(now, slot);
-        let live_end = self.graph.find_live_end(self.view.tip());
-        if self.is_handover_open(now, slot)
+        let (live_end, announcer) = (self.find_live_end(), self.get_announcer());
+        // An equivocator's EB may have been certified before the evidence arrived.
+        let parent =
+            (branch.last().map(|entry| entry.record)).or(self.view.tip().last_committed_eb);
+        let has_later_parent = (parent.and_then(|parent| parent.position))
+            .is_some_and(|(height, _)| height > announcer.height);
+        if has_later_parent
+            || self.may_be_refused(now, announcer.anchors().last()?, slot)
+            || self.is_handover_open(now, slot)
             || !self.collect_unvalidated(now, slot, &branch).is_empty()
             || !live_end.accepts_announcement(index, self.get_branch_end(&branch))
         {

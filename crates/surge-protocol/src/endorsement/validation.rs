@@ -269,17 +269,8 @@ impl Endorsement {
             .view
             .get_block(entry.anchor.header.height)
             .unwrap_or(&self.view.confirmed);
-        let later_blocks = self
-            .view
-            .unconfirmed
-            .iter()
-            .filter(|block| block.height > base.height);
-        let committed = later_blocks
-            .flat_map(|block| &block.endorser_blocks)
-            .map(|applied| Some(&applied.eb));
-        let mut ebs = committed.chain(ancestors.iter().map(|ancestor| ancestor.validated()));
-        ebs.try_fold(base.ledger.clone(), |ledger, eb| {
-            Some(ledger.assume_diff(&eb?.diff))
+        (ancestors.iter()).try_fold(self.view.build_endorser_ledger(base), |ledger, ancestor| {
+            Some(ledger.assume_diff(&ancestor.validated()?.diff))
         })
     }
 

@@ -205,7 +205,7 @@ impl Endorsement {
             .filter(|entry| entry.vote == VoteState::Undecided)
             .map(|entry| {
                 let conditions = self.collect_conditions(effects, entry);
-                if conditions.is_on_live_branch && self.is_superseded(&entry.anchor, entry.slot) {
+                if conditions.is_on_live_branch && self.may_be_unrelayed(entry) {
                     return (entry.id, VoteState::Abstained(Abstention::Superseded));
                 }
                 (

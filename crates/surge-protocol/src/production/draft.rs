@@ -108,18 +108,25 @@ impl Drafter {
         }
     }
 
-    pub fn draft_follow_up(&self, plan: AnnouncementPlan, index: u16) -> Option<Draft> {
+    /// Drafts follow-up `index` of `anchor`. `ledger` is the state on which the EBs of `plan` apply.
+    pub fn draft_follow_up(
+        &self,
+        anchor: Anchor,
+        ledger: &LedgerState,
+        plan: AnnouncementPlan,
+        index: u16,
+    ) -> Option<Draft> {
         let parent = plan.parent;
-        let (proposal, data) = self.propose_endorser_block(&self.tip.ledger, plan)?;
+        let (proposal, data) = self.propose_endorser_block(ledger, plan)?;
         let announcement = Announcement {
-            anchor: self.tip.hash,
+            anchor: anchor.header.hash(),
             index,
             parent,
             proposal,
         };
         Some(Draft::FollowUp {
             announcement,
-            anchor: self.tip.anchors().last()?.clone(),
+            anchor,
             data,
         })
     }

@@ -179,19 +179,22 @@ impl Producer {
         keys: &PoolKeys,
         slot: Slot,
     ) -> Option<Task> {
-        let (mut task, tip) = (Task::new(effects, sources), sources.chain.view().tip());
+        let (mut task, announcer) = (
+            Task::new(effects, sources),
+            sources.endorsement.get_announcer(),
+        );
         // The plan would omit an announcement that is not on disk yet.
         if self.config.chain_rule != ChainRule::Pipelined
-            || tip.header.as_ref()?.issuer() != keys.pool_id
+            || announcer.header.as_ref()?.issuer() != keys.pool_id
             || task.lacks_parent_state
             || !self.unwritten.is_empty()
             || !self.tasks.is_empty()
         {
             return None;
         }
-        let context = tip.praos.context().clone();
+        let context = announcer.praos.context().clone();
         let interval_slots = self.config.get_follow_up_slots(&context.parameters);
-        let age_slots = slot.checked_sub(tip.slot)?;
+        let age_slots = slot.checked_sub(announcer.slot)?;
         let index = u16::try_from(age_slots / interval_slots).ok()?;
         if index == 0 || !age_slots.is_multiple_of(interval_slots) {
             return None;
@@ -202,8 +205,10 @@ impl Producer {
                 .plan_follow_up(effects.now, &context.parameters, slot, index)?;
         let deadline = self.get_follow_up_deadline(effects, slot);
         let drafter = self.create_drafter(effects, sources, context, slot, deadline);
+        let anchor = announcer.anchors().last()?.clone();
+        let ledger = sources.chain.view().build_endorser_ledger(announcer);
         task.spawn_job(effects, drafter, EB_SELECTION, move |drafter| {
-            drafter.draft_follow_up(plan, index)
+            drafter.draft_follow_up(anchor, &ledger, plan, index)
         });
         Some(task)
     }

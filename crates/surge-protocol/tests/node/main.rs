@@ -2,6 +2,7 @@
 
 mod adoption;
 mod announcements;
+mod announcer;
 mod catch_up;
 mod checkpoint_sync;
 mod clock_steps;

@@ -1,5 +1,7 @@
 //! Faulty producers, and peers without stake.
 
+use surge_consensus::AppliedEb;
+
 use crate::run::{Run, describe_fault, describe_surge};
 
 #[test]
@@ -69,6 +71,37 @@ fn late_equivocation_with_withheld_certificates_splits_no_vote() {
     let run = Run::new(&(describe_surge(15, 180) + &fault));
     run.assert_counted("equivocations_total", None);
     run.assert_counted("faulty_actions_total", Some("withheld_certificate"));
+    run.assert_all_landed();
+}
+
+/// The few traders spend the outputs of the equivocators' bodies, which an EB of an earlier anchor must not do.
+/// `Run::new` fails on an invalid EB and on a split vote.
+#[test]
+fn previous_producer_announces_while_the_tip_has_equivocated() {
+    let network = "
+        slot_length_ms = 125
+        slots_per_block = 11
+        delta_slots = 5
+        confirmation_depth = 28
+        min_gap_slots = 8
+        [network]
+        node_count = 10
+        [load]
+        trader_count = 10
+        phases = [
+            { duration_s = 60, tx_per_s = 20, size_bytes = 3000 },
+            { start_s = 0, duration_s = 60, tx_per_s = 3, fee_multiplier = 3.5 },
+        ]
+    ";
+    let fault = describe_fault("equivocate", 8..10, 0..60);
+    let run = Run::new(&format!("{network}{fault}"));
+    let has_skipped_block = |eb: &AppliedEb| {
+        let mut headers = run.iter_blocks(0..60).map(|block| &block.header);
+        headers.any(|header| {
+            header.parent_hash == eb.announcement.anchor && header.slot + 10 < eb.slot
+        })
+    };
+    assert!(run.iter_ebs(0..60).any(has_skipped_block));
     run.assert_all_landed();
 }
 
