@@ -149,4 +149,21 @@ fn stake_bound_omits_nodes_that_grow_their_own_fork_in_a_partition() {
     let run = Run::new(&format!("{chain}{}{partition}", describe_surge(10, 50)));
     let bound = run.report.chain.stake_bound.unwrap();
     assert!(bound > 0.49, "{bound}");
+    // The winning side stays online, so its blocks still count.
+    for block in &run.report.chain.blocks {
+        assert!(block.forging_delay_ms.is_some(), "{block:?}");
+    }
+}
+
+#[test]
+fn stake_bound_falls_if_the_winning_side_of_a_partition_is_slow() {
+    let chain = "slot_length_ms = 125\nslots_per_block = 11\ndelta_slots = 5\nmin_gap_slots = 8\n";
+    let partition = describe_fault("partition", 8..10, 5..45);
+    let slow_disks = describe_fault("slow_disk", 0..8, 25..40);
+    let surge = describe_surge(10, 50);
+    let run = Run::new(&format!(
+        "{chain}{surge}{partition}{slow_disks}sync_ms = 1500"
+    ));
+    let bound = run.report.chain.stake_bound.unwrap();
+    assert!(bound < 0.469, "{bound}");
 }
