@@ -98,8 +98,17 @@ On 100 nodes with 4 such peers, Δ was 1.29 s, and 3.44 s under plain Praos. Req
 
 ## Settlement with balancing
 
-The rows in `docs/security.md` come from a sequential Monte Carlo estimate at a risk of 10⁻⁹, written independently of the argument. Its adversary starts with its stationary lead and the nominee's 128 blocks,
-signs both branches, and wins every open tie. As a check, we sampled 10⁸ slots for the blocks of step 4, which no strategy reverts, and extrapolated the tail of their spacing:
+The rows in `docs/security.md` come from `surge-consensus/examples/balancing_model.rs`, a sequential Monte Carlo estimate at a risk of 10⁻⁹. Its adversary starts with its stationary lead and the nominee's 128 blocks,
+signs both branches, and wins every open tie. An earlier program, written independently and not kept, agreed within 0.4 points on seven cases. Seeds differ by 0.02 points.
+
+| Delay | Plain Praos | Gap | Gap, with the removed [exemption](cool-down-exemption.md) |
+|---|---:|---:|---:|
+| 0.125 s | 45.0% | 46.3% | 45.6% |
+| 0.625 s, the limit of plain Praos | 42.4% | 46.3% | 45.6% |
+| A mean of 1.1 s, the limit of the gap | About 40% | 43.4% | 42.7% |
+| 5% of the blocks 2 s later than 0.625 s or the gap (a variant of the program) | 41.9% | 43.2% | |
+
+As a check, we sampled 10⁸ slots for the blocks of step 4, which no strategy reverts, and extrapolated the tail of their spacing:
 at 46% of stake, one occurs within about 5,800 honest blocks except with probability 10⁻⁹, and three hours have 6,200. That check omits the nominee.
 The former step 4 demanded an isolated leader and a margin of one delay. It needed 7,400 blocks at only 30% of stake, so it proved nothing useful: the tie rule is what makes the argument tight.
 
@@ -135,12 +144,7 @@ Shrinking in proportion to each late block was rejected: a quarter of the stake 
 
 ## Proposals
 
-A proposal can no longer lower Δ below 625 ms, or keep a depth of 20 under a gap. A disputed change of the block rate remains a weak point, for lack of a sound rule:
-
-| Option | Why not |
-|---|---|
-| Refuse a fork that is `security_parameter` deep and has another timing | A node that syncs during the attack takes the private chain, and could then never leave it |
-| Weight each block by its epoch's mean interval | A chain with a gap loses less than its absent stake, so 42% of stake would reach 0.70 of the full weight, against about 0.5 for an honest lottery |
+A proposal can no longer lower Δ below 625 ms, or keep a depth of 20 under a gap. A [disputed change of the block rate](endorsed-timing.md#a-disputed-block-rate) remains a weak point.
 
 ## Conditions for the default
 
