@@ -24,6 +24,20 @@ So a round length at which nothing is certified cannot be repaired by endorsemen
 Validity must not use floating point, so the limit is 4,320 + 1,920 × (gap − 1) × f blocks. For gaps of 2 to 1,000 slots and 4 to 1,000 slots per election, the calculated risk at 42.6% of stake is below 10⁻¹⁶, against a target of 10⁻⁹.
 The margin keeps the lead that a cool-down regains. Tests need a short cool-down, so a genesis can lift the limit explicitly.
 
+## A disputed block rate
+
+**Open.** Over 25% of stake decides every proposal. It can endorse in the last block of an epoch on only one of two forks, and stop confirmation. From the second epoch after that, its private fork has the faster timing:
+the new one, or the old one if the proposal slows the chain. With 30% of stake and the change to a gap, that fork is the longer one after 61 hours (calculated). No confirmed block is undone, but depth settles nothing.
+
+| Option | Why not |
+|---|---|
+| Refuse a fork that is `security_parameter` deep and has another timing | A node that syncs during the attack takes the private chain, and could then never leave it |
+| Weight each block by its epoch's mean interval | A chain with a gap loses less than its absent stake, so 42% of stake would reach 0.70 of the full weight, against about 0.5 for an honest lottery |
+| Refuse the parameters | Any permitted change of over about a tenth suffices near the stake bound. A released chain could not get the gap, and no chain could slow down |
+| Enact a change only on a chain that is dense, or that has a certificate after the count | That denies a private fork a faster rate, but not the old rate after a slowdown |
+| Between forks of different timing, prefer the one that is longer where the timings diverge, as in Ouroboros Genesis | Sound only if nodes also fetch shorter chains. Otherwise an honest partition across a change splits the network for good |
+| Weight each block by the mean interval that 46.9% of stake has under its timing | Sound by argument: less stake gains under one unit per slot under every timing, and honest stake within its delay budget gains more. But tips, header requests, readiness and fork choice all compare heights, so it needs a new wire format. The best candidate; not built |
+
 ## Evidence
 
 Nine real processes on four cores ran 300 tx/s for 260 s, from version 4 through version 5 to a gap, rounds of 2 s and follow-ups every 250 ms. One was killed at the change, one was down across it, and one lost its disk.

@@ -36,3 +36,14 @@ files must resume beside a current peer: in run 1, A and C then stopped when B w
 
 Only an input from the operator separates the runs. A record that the key command creates is none: it is copied and restored with the keys, and a documented deployment that copies only the keys would never vote.
 `reset-signing-record --accept-history-loss` is such an input, and [limits the pool's votes](reset-without-record.md).
+
+## An old disk with an old record
+
+`pool_with_an_old_disk_and_an_old_signing_record_casts_no_surrounding_vote` is the same pair of runs. In run 1, A and C stopped at the time of the backup. In run 2, they went on, and A restored that backup.
+A's files, its clock and B are equal in both. Run 1 is an ordinary restart after a power failure, which must resume with any 75% of stake.
+
+| Option | Verdict |
+|---|---|
+| After a start, vote only from a certificate that is newer than the start | Safe, but no chain resumes once over 25% of stake has been down at one time |
+| The same, only if the record is older than some hours | An outage of that length then needs a restart statement, and a newer backup is as unsafe as before |
+| Treat a record as missing if its file is a copy, by its creation time | It misses snapshots of a volume or a machine, which are what restores a disk and a record together. It also stops confirmation if over 25% of stake moves its record with its keys, as the runbook says. Not built |
