@@ -141,10 +141,7 @@ class Drill:
             rmtree(relay.data_directory, ignore_errors=True)
             status = get_json(self.pool, "/v1/status")
             height, block_hash = status["confirmed"]["height"], status["confirmed"]["hash"]
-            checkpoint = (
-                f"trusted_checkpoint = {{ height = {height}, hash = '{block_hash}', "
-                f"committees = '{status['confirmed_committees']}' }}\n"
-            )
+            checkpoint = format_checkpoint(height, block_hash, status["confirmed_committees"])
             relay.config_file.write_text(checkpoint + relay.config_file.read_text())
             conditions = [
                 lambda: self.count_staged_chunks() >= 50,
@@ -155,8 +152,14 @@ class Drill:
             self.sync_relay("trusted checkpoint, with 4 kills", conditions)
 
 
+def format_checkpoint(height: int, block_hash: str, committees: str | None) -> str:
+    suffix = f", committees = '{committees}'" if committees else ""
+    return f"trusted_checkpoint = {{ height = {height}, hash = '{block_hash}'{suffix} }}\n"
+
+
 def create_relay(pool: Node, directory: Path, port: int, link_mbit_s: float) -> Node:
-    address, relay_directory = f"127.0.0.1:{port}", directory / "relay"
+    name = f"relay-{port}"
+    address, relay_directory = f"127.0.0.1:{port}", directory / name
     rmtree(relay_directory, ignore_errors=True)
     command = [str(pool.binary), "config", f"--dir={relay_directory}"]
     command += [f"--genesis={directory / 'genesis.json'}", f"--bootstrap={pool.peer_address}"]
@@ -167,7 +170,7 @@ def create_relay(pool: Node, directory: Path, port: int, link_mbit_s: float) -> 
     emulation = f"[link_emulation]\nmbit_s = {link_mbit_s}\ndefault_delay_ms = 50.0\n"
     config_file.write_text(f"{config}\n{emulation}")
     entry = {"index": -1, "api_url": address, "peer_address": address}
-    entry |= {"config_file": "relay/config.toml", "data_directory": "relay/data"}
+    entry |= {"config_file": f"{name}/config.toml", "data_directory": f"{name}/data"}
     # A `Node` begins with a process, and this one exits at once.
     with subprocess.Popen(["true"]) as process:
         return Node(pool.binary, directory, entry | {"pid": process.pid})

@@ -143,13 +143,16 @@ class MixedAudit(SnapshotAudit):
             for trader in self.traders:
                 trader.check_equivocators()
 
-    def run_pruning(self) -> None:
-        """Only node 0 keeps the whole history."""
-        for node in self.nodes[1:]:
+    def enable_pruning(self, *indexes: int) -> None:
+        for node in (self.nodes[index] for index in indexes):
             config = node.config_file.read_text()
             node.config_file.write_text(f"retained_block_count = {RETAINED_BLOCK_COUNT}\n{config}")
             node.is_pruned = True
-        self.restart_nodes(*range(1, POOL_COUNT))
+        self.restart_nodes(*indexes)
+
+    def run_pruning(self) -> None:
+        """Only node 0 keeps the whole history."""
+        self.enable_pruning(*range(1, POOL_COUNT))
         time.sleep(PRUNING_DELAY_S)
         with self.pause_nodes(2):
             time.sleep(2 * FAULT_DURATION_S)

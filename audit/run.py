@@ -2,9 +2,11 @@
 
 import argparse
 import json
+import shutil
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -25,6 +27,15 @@ from wallet_record import WalletRecord
 SLOW_LINK_MBIT_S = 2
 SLOW_LINK_PADDING_BYTES = 1024
 PRUNING_EPOCH_LENGTH_SLOTS = 640
+STAKE_PER_BASIS_POINT = 10**11
+
+
+def create_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("binary", type=Path, help="the surge executable")
+    parser.add_argument("output_directory", type=Path, help="must not exist")
+    parser.add_argument("--first-port", type=int, default=27_000)
+    return parser
 
 
 def list_phases(audit_class: type[Audit]) -> list[str]:
@@ -53,6 +64,22 @@ def start_devnet(
         yield nodes, Faucet(directory, manifest["faucet"])
 
 
+def create_weighted_devnet(
+    stake_percents: Sequence[float], binary: Path, directory: Path, options: Sequence[str]
+) -> None:
+    """Create a devnet without blocks, with one pool per entry of `stake_percents`."""
+    with start_devnet(binary, directory, options, len(stake_percents)) as (nodes, _):
+        genesis_file = directory / "genesis.json"
+        genesis = json.loads(genesis_file.read_text())
+    pools = genesis["ledger"]["pools"]
+    for node, pool, percent in zip(nodes, pools, stake_percents, strict=True):
+        pool["stake"] = round(percent * 100) * STAKE_PER_BASIS_POINT
+        shutil.rmtree(node.data_directory)
+        for record_file in node.config_file.parent.glob("*.signing-record"):
+            record_file.unlink()
+    genesis_file.write_text(json.dumps(genesis | {"start_time_s": int(time.time())}))
+
+
 @contextmanager
 def start_audit(
     binary: Path,
@@ -61,7 +88,7 @@ def start_audit(
     devnet_options: Sequence[str] = (),
     has_mixed_load: bool = False,
     create_devnet: Callable[[Path, Path, Sequence[str]], None] | None = None,
-) -> Iterator[Audit]:
+) -> Iterator[MixedAudit]:
     """Run a new devnet under the load of checking clients."""
     directory.mkdir()
     history, stop = History(directory / "history.jsonl.gz"), threading.Event()

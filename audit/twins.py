@@ -1,10 +1,9 @@
 """Tries to confirm two chains: faulty pools run one node on each side of a moving partition.
 
 The twins also return to old disks and old signing records, so they sign conflicting and surrounding
-votes. With under 50% of stake they must fail. `--pool-count 8` gives them 50%, as a control.
+votes. With under 50% of stake they must fail. `--twin-percent 50` is the control.
 """
 
-import argparse
 import json
 import random
 import re
@@ -20,11 +19,15 @@ from pathlib import Path
 
 from clients import History, get_hashes
 from devnet import Node
-from run import report_violations, start_devnet
+from run import create_parser, create_weighted_devnet, report_violations, start_devnet
 
-TWIN_COUNT = 4
+TWIN_COUNT = 2
+HONEST_COUNT = 4
 POLL_INTERVAL_S = 0.2
-STEP_DURATIONS_S = (0.5, 1, 2, 3, 4, 6, 9, 14)
+STEP_DURATIONS_S = (0.5, 1, 2, 3, 4, 6, 9, 14, 25)
+# With 50%, both sides of the first partition confirm within this time.
+FIRST_STEP_DURATION_S = 45
+FIRST_CERTIFICATE_DELAY_S = 14
 
 
 def create_twin(node: Node, index: int, port: int, peers: list[Node]) -> Node:
@@ -108,6 +111,7 @@ class Adversary:
         honest_count = len(self.honest_nodes)
         # The sides are as even as possible in most steps.
         counts = [*range(honest_count + 1), *[honest_count // 2, (honest_count + 1) // 2] * 3]
+        time.sleep(FIRST_STEP_DURATION_S)
         while time.monotonic() < deadline:
             self.move_honest_nodes(self.random.choice(counts))
             if self.random.random() < 0.2:
@@ -118,24 +122,29 @@ class Adversary:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("binary", type=Path, help="the surge executable")
-    parser.add_argument("output_directory", type=Path, help="must not exist")
-    parser.add_argument("--pool-count", type=int, default=2 * TWIN_COUNT + 1)
+    parser = create_parser(__doc__)
+    parser.add_argument("--twin-percent", type=float, default=49.9, help="the twins' stake")
+    parser.add_argument("--epoch-length-slots", type=int, default=400)
     parser.add_argument("--duration-s", type=float, default=300)
-    parser.add_argument("--first-port", type=int, default=27_000)
     parser.add_argument("--seed", type=int, default=0, help="selects the faults")
     arguments = parser.parse_args()
-    directory, pool_count = arguments.output_directory, arguments.pool_count
+    binary, directory = arguments.binary.resolve(), arguments.output_directory
+    pool_count, twin_percent = TWIN_COUNT + HONEST_COUNT, arguments.twin_percent
+    # The twins and half of the honest pools have a quorum on at most one side, unless they have 50%.
+    stake_percents = [twin_percent / TWIN_COUNT] * TWIN_COUNT
+    stake_percents += [12.5] * (HONEST_COUNT - 1)
+    stake_percents.append(100 - sum(stake_percents))
     directory.mkdir()
     history, stop = History(directory / "history.jsonl.gz"), threading.Event()
     options = ["--min-gap-slots=8", "--link-mbit-s=10", f"--first-port={arguments.first_port}"]
+    options.append(f"--epoch-length-slots={arguments.epoch_length_slots}")
+    create_weighted_devnet(stake_percents, binary, directory / "devnet", options)
     with history.file, ExitStack() as cleanup:
-        devnet = start_devnet(arguments.binary.resolve(), directory / "devnet", options, pool_count)
+        devnet = start_devnet(binary, directory / "devnet", options, pool_count)
         nodes = cleanup.enter_context(devnet)[0]
         originals, honest_nodes = nodes[:TWIN_COUNT], nodes[TWIN_COUNT:]
         # A pool writes its signing record with its first certificate.
-        time.sleep(STEP_DURATIONS_S[-1])
+        time.sleep(FIRST_CERTIFICATE_DELAY_S)
         twins: list[Node] = []
         for index, node in enumerate(originals, pool_count):
             node.kill_process()
