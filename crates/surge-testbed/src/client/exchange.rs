@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use surge_ledger::Address;
 
-use super::Client;
+use super::{Client, submission::SETTLED_DEPTH};
 use crate::{
     record::{Answer, RowRecord, RunTime},
     workload::RowKind,
@@ -90,6 +90,15 @@ impl Client {
     /// Returns whether another row may spend the order of `row` first.
     pub(super) fn is_racing(&self, row: &RowRecord) -> bool {
         self.workload.has_exchange() && matches!(row.kind, RowKind::Settle | RowKind::Cancel)
+    }
+
+    /// Returns whether a node may lack the order that `cancellation` spends.
+    pub(super) fn may_lack_order(&self, cancellation: &RowRecord) -> bool {
+        cancellation.effects.cancelled_row.is_some_and(|order| {
+            (self.rows[order as usize].find_landing()).is_none_or(|landing| {
+                self.chain.len() < landing.position.height as usize + SETTLED_DEPTH
+            })
+        })
     }
 
     /// Sets each [`RowRecord::is_superseded`].

@@ -307,10 +307,13 @@ impl Client {
             Answer::Unrecorded => return,
             Answer::Unavailable | Answer::NoResponse => true,
             Answer::Invalid if self.rows[key.row as usize].kind == RowKind::Failing => false,
-            // A batcher builds another settlement. A trader only allows for a failover of its order.
+            // A batcher builds another settlement. A trader allows for a failover of its order, which
+            // another node's backlog may hold.
             Answer::Invalid if self.is_racing(&self.rows[key.row as usize]) => {
-                self.rows[key.row as usize].kind == RowKind::Cancel
-                    && attempt.answered_ms < attempt.sent_ms + AVOIDANCE_MS
+                let row = &self.rows[key.row as usize];
+                row.kind == RowKind::Cancel
+                    && (attempt.answered_ms < attempt.sent_ms + AVOIDANCE_MS
+                        || !has_stayed_invalid(attempt) && self.may_lack_order(row))
             }
             Answer::Invalid => {
                 let row = &self.rows[key.row as usize];

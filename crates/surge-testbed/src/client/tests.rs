@@ -930,6 +930,25 @@ fn drain_stalls_only_once_the_awaited_nodes_make_no_progress() {
 }
 
 #[test]
+fn trader_retries_an_invalid_cancellation_until_its_order_has_settled_in_the_chain() {
+    let mut fixture = Fixture::with_load(
+        "load.exchange = {}\nload.phases = [{ start_s = 20, duration_s = 9, tx_per_s = 1, mix = { order = 1 } }]",
+    );
+    let [mut order, mut cancellation] = [0, 1].map(create_item);
+    (order.kind, cancellation.kind) = (RowKind::Order, RowKind::Cancel);
+    cancellation.effects.cancelled_row = Some(0);
+    fixture.client.start_row(order);
+    fixture.answer_requests(Answer::Admitted);
+    fixture.client.start_row(cancellation);
+    let request_counts = Vec::from_iter((1..=9).map(|height| {
+        fixture.add_block(&[0], height, if height == 5 { &[0] } else { &[] });
+        fixture.advance_time(4_000);
+        fixture.answer_requests(Answer::Invalid).len()
+    }));
+    assert_eq!(request_counts, [1, 1, 1, 1, 1, 1, 1, 1, 0]);
+}
+
+#[test]
 fn trader_retries_the_last_revision_of_a_refused_cancellation() {
     for (kind, retry_count) in [(RowKind::Cancel, 1), (RowKind::Order, 0)] {
         let mut fixture = Fixture::with_load(
