@@ -26,7 +26,8 @@ pub(super) const OVERLOADED: SubmitError = SubmitError::Overloaded {
     retry_after: Duration::from_secs(5),
 };
 
-/// The refusal for lack of the work budget, which refills within a second, or of a bundle that is being read.
+/// The refusal for lack of the work budget, which refills within a second, of a bundle that is being read,
+/// or of a script's result. A submission first waits for them.
 pub(super) const WORK_EXHAUSTED: SubmitError = SubmitError::Overloaded {
     retry_after: WORK_RETRY_DELAY,
 };
@@ -246,8 +247,8 @@ impl Mempool {
             }
         }
         let result = match result {
-            // An input was missing when its scripts were due to run.
-            Ok(_) if self.scripts.is_unchecked(&transaction) => Err(OVERLOADED),
+            // It was invalid when its scripts were due to run, so the submission repeats that check.
+            Ok(_) if self.scripts.is_unchecked(&transaction) => Err(WORK_EXHAUSTED),
             Ok(work) => self.enqueue_transaction(effects, transaction, work, ancestors),
             Err(TransactionError::BatchWorkExceeded { .. }) => Err(WORK_EXHAUSTED),
             Err(error) => Err(error.into()),
@@ -281,17 +282,20 @@ impl Mempool {
 
     /// A transaction takes its queued ancestors along, so it ranks no higher than all of them together.
     fn rank_at_level(&self, transaction: &VerifiedTransaction, level: FeeLevel) -> Rank {
+        let has_urgent_fee = fees::is_urgent(
+            &self.get_parameters().ledger,
+            transaction,
+            self.count_script_bytes(transaction),
+        );
         let mut rank = Rank {
             level,
             chain_level: level,
             package: PackageFees::new(transaction, level),
             is_ranking_only: !transaction.is_endorsable(self.get_parameters().protocol_version),
             has_scripts: transaction.has_plutus_scripts(),
-            is_urgent: fees::is_urgent(
-                &self.get_parameters().ledger,
-                transaction,
-                self.count_script_bytes(transaction),
-            ),
+            is_urgent: has_urgent_fee,
+            own_level: level,
+            has_urgent_fee,
             speculative_root: None,
         };
         let queued_parents = self
@@ -331,11 +335,8 @@ impl Mempool {
         );
         let mut rank = self.rank_at_level(&transaction, level);
         self.check_reservations(effects, &transaction, rank)?;
-        rank.speculative_root = self.find_speculative_root(now, &transaction, &ancestors);
-        if rank.speculative_root.is_some() {
-            (rank.level, rank.chain_level, rank.is_urgent) = Default::default();
-            rank.package = PackageFees::new(&transaction, rank.level);
-        }
+        let speculative_root = self.find_speculative_root(now, &transaction, &ancestors);
+        rank.set_speculative_root(&transaction, speculative_root);
         let mut resolution = self.resolve_conflicts(now, &transaction, rank, &ancestors)?;
         self.check_ancestry(now, &transaction, &ancestors)?;
         let conflict = self.find_order_conflict(now, &transaction, Purpose::Admission);
@@ -361,15 +362,13 @@ impl Mempool {
         {
             return Err(OVERLOADED);
         }
-        // A cheap parent delays a child, but does not get it refused.
-        let level = rank.speculative_root.map_or(level, |_| rank.level);
         let is_copy = !rank.is_urgent && self.backlog_lists.is_listed(compute_backlog_key(&id));
         // A pool has admitted a copy, so it is no further load. Keys can be false, so copies have a bound.
         let max_copy_bytes = effects.limits().mempool.max_tracked_bytes / 4;
         let wait = match is_copy {
             true => (sizes.get_queued_bytes(QueueClass::Copy) < max_copy_bytes)
                 .then_some(Duration::ZERO),
-            false => self.flow.check_admission(Rank { level, ..rank }, sizes),
+            false => self.flow.check_admission(rank.omit_ancestors(), sizes),
         };
         let verdict =
             (wait.ok_or(OVERLOADED)).and_then(|wait| self.check_ttl(now, &transaction, wait));
@@ -383,7 +382,7 @@ impl Mempool {
             self.track_announced_ancestors(effects, descendant.clone())?;
         }
         if !is_copy {
-            (self.flow).record_admission(Rank { level, ..rank }, transaction.size() as u64);
+            (self.flow).record_admission(rank.omit_ancestors(), transaction.size() as u64);
         }
         if self.gateway_pool.is_proposing() {
             self.record_proposal(effects, &transaction, resolution, &ancestors);

@@ -18,7 +18,6 @@ use surge_ledger::{Slot, TransactionId, VerifiedTransaction, restore_transaction
 
 use super::{
     Mempool,
-    fees::PackageFees,
     lifecycle::RECHECK_INTERVAL,
     local::{Rank, Stage, Verification},
     pending::TrackedTransactions,
@@ -421,12 +420,9 @@ impl Mempool {
 
     fn rank_replica(&self, effects: &Effects, transaction: &VerifiedTransaction) -> Rank {
         let mut rank = self.rank_transaction(transaction);
-        rank.speculative_root =
+        let speculative_root =
             self.find_speculative_root(effects.now(), transaction, &Default::default());
-        if rank.speculative_root.is_some() {
-            (rank.level, rank.chain_level, rank.is_urgent) = Default::default();
-            rank.package = PackageFees::new(transaction, rank.level);
-        }
+        rank.set_speculative_root(transaction, speculative_root);
         rank
     }
 

@@ -284,9 +284,14 @@ impl LaneMonitor {
         self.pause > self.limits.certification_delay / 2
     }
 
-    /// Returns whether some node may still have the backlog of an outage.
+    /// Returns whether this node has seen an outage whose backlog may not have drained.
+    pub fn follows_outage(&self) -> bool {
+        self.now < self.resume_time + MAX_OUTAGE * SPARE_DIVISOR
+    }
+
+    /// Like [`Self::follows_outage`], but the node may also have missed that outage.
     pub fn may_have_backlog(&self) -> bool {
-        self.now < self.resume_time.max(self.unsynced_time) + MAX_OUTAGE * SPARE_DIVISOR
+        self.follows_outage() || self.now < self.unsynced_time + MAX_OUTAGE * SPARE_DIVISOR
     }
 
     /// Returns the time for which bundles wait for this node's downlink.

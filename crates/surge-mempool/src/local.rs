@@ -96,7 +96,7 @@ pub(super) enum QueueClass {
 /// The orders in which the queue is served.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum QueueOrder {
-    /// The highest fee first, of those that are new or urgent.
+    /// The highest fee first, of those that are new or pay an urgent fee themselves.
     Fee,
     Age(QueueClass),
 }
@@ -109,11 +109,42 @@ pub(super) struct Rank {
     pub chain_level: FeeLevel,
     pub package: PackageFees,
     pub is_urgent: bool,
+    /// `level` and `is_urgent` of the transaction without its ancestors.
+    pub own_level: FeeLevel,
+    pub has_urgent_fee: bool,
     /// Whether no EB can carry it.
     pub is_ranking_only: bool,
     pub has_scripts: bool,
     /// The transaction, this one or an ancestor, that made this one speculative at its admission.
     pub speculative_root: Option<TransactionId>,
+}
+
+impl Rank {
+    /// Returns the rank that decides admission. A cheap parent delays a child, but does not get it refused.
+    pub fn omit_ancestors(self) -> Self {
+        Self {
+            level: self.own_level,
+            is_urgent: self.has_urgent_fee,
+            ..self
+        }
+    }
+
+    /// Sets `speculative_root`. If there is one, `transaction` ranks as if it paid the minimum fee.
+    pub fn set_speculative_root(
+        &mut self,
+        transaction: &VerifiedTransaction,
+        speculative_root: Option<TransactionId>,
+    ) {
+        if speculative_root.is_some() {
+            *self = Self {
+                package: PackageFees::new(transaction, FeeLevel::default()),
+                is_ranking_only: self.is_ranking_only,
+                has_scripts: self.has_scripts,
+                speculative_root,
+                ..Self::default()
+            };
+        }
+    }
 }
 
 /// What the node knows of the witnesses and the `is_valid` flag of a tracked encoding.
@@ -286,7 +317,7 @@ impl StageIndex {
             self.deadlines.insert((deadline, entry.sequence), id);
         }
         if entry.stage == Stage::Queued {
-            if rank.is_urgent || entry.class == QueueClass::New {
+            if rank.has_urgent_fee || entry.class == QueueClass::New {
                 self.queue_by_fee
                     .insert((Reverse(rank.level), entry.sequence), id);
             }

@@ -27,6 +27,9 @@ pub(super) const PRIORITY_FRACTION: f64 = 0.5;
 /// so a larger one would let all backlogs leave before the network shows any congestion.
 const REQUEST_DIVISOR: f64 = 40.0;
 
+/// The highest factor by which a node's wait raises its release.
+const MAX_WEIGHT: f64 = 8.0;
+
 /// The node's new transactions that wait for release.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct QueueState {
@@ -75,7 +78,8 @@ pub(super) struct ReleasePacer {
     median_wait_s: MovingRatio,
     share: f64,
     release_share: f64,
-    weight: f64,
+    /// The weight with which the current queue is predicted to drain.
+    expected_weight: f64,
     bytes_per_s: f64,
     max_bytes_per_s: f64,
     /// For all transactions at `max_bytes_per_s`, for new ones, and for the backlog of an outage.
@@ -100,7 +104,7 @@ impl ReleasePacer {
     /// Returns the factor by which the node's queue drains faster than its share, because others wait
     /// less. Their stated waits are one lag old, so a small weight may be only the growth of all queues.
     pub fn get_speedup(&self) -> f64 {
-        (0.8 * self.weight).max(1.0)
+        (0.8 * self.expected_weight).max(1.0)
     }
 
     pub fn bytes_per_s(&self) -> f64 {
@@ -172,10 +176,15 @@ impl ReleasePacer {
             .filter(|_| lane.is_half_full()))
         .unwrap_or(0.0);
         // At the onset of an overload, the median is older than every node's own wait.
-        let max_weight = (queue.age.as_secs_f64() / offset_s).clamp(1.0, 8.0);
-        let weight = ((queue.drain_time.as_secs_f64() + offset_s) / (median_wait_s + offset_s))
-            .clamp(0.5, max_weight);
-        self.weight = weight;
+        let max_weight = (queue.age.as_secs_f64() / offset_s).clamp(1.0, MAX_WEIGHT);
+        let relative_wait =
+            (queue.drain_time.as_secs_f64() + offset_s) / (median_wait_s + offset_s);
+        let weight = relative_wait.clamp(0.5, max_weight);
+        // After an outage, shares follow the backlogs, so a long relative wait is no such onset.
+        self.expected_weight = match lane.follows_outage() {
+            true => relative_wait.min(MAX_WEIGHT),
+            false => weight,
+        };
         self.max_bytes_per_s =
             lane.limits().release_bytes_per_s as f64 * compression_ratio.max(1.0);
         let link_bytes_per_s = match lane.load.is_release_throttled {

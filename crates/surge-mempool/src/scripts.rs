@@ -50,6 +50,9 @@ enum Source {
     Tracked,
 }
 
+/// A source and whether the request is urgent. Its urgent requests have a share of their own.
+type QueueKey = (Source, bool);
+
 /// Who awaits the admission of a transaction.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Submitter {
@@ -119,7 +122,7 @@ type CheckKey = (TransactionId, bool);
 #[derive(Debug, Default)]
 pub(super) struct ScriptChecks {
     /// By [`QueueKind`].
-    queues: [WorkQueue<Source, Request>; 2],
+    queues: [WorkQueue<QueueKey, Request>; 2],
     /// The transactions of the queued and running admissions.
     unadmitted: HashMap<(Source, TransactionId), Arc<VerifiedTransaction>>,
     order: OrderIndex<Source>,
@@ -241,7 +244,10 @@ impl ScriptChecks {
             Source::Origin(_) => QueueKind::Bundles,
             _ => QueueKind::Admissions,
         };
-        self.queues[kind as usize].charge_work(source, UNPAID_WORK_FACTOR * work);
+        // A failing script can declare any fee.
+        for is_urgent in [false, true] {
+            self.queues[kind as usize].charge_work((source, is_urgent), UNPAID_WORK_FACTOR * work);
+        }
     }
 
     /// Remembers a passed check for `retention`. A repeated check finds the ledger's cached result.
@@ -313,20 +319,15 @@ impl Mempool {
         if self.is_already_pending(transaction) {
             return false;
         }
-        let source = submitter.into();
         let ancestors = self.list_unchecked_ancestors(effects, transaction);
         let is_blocked = !ancestors.is_empty() || self.scripts.is_blocked(submitter, transaction);
-        if !is_blocked
-            && !self
-                .scripts
-                .has_unadmitted_predecessor(submitter, transaction)
-            || self.views.find_batch(&transaction.id()).is_some()
-        {
+        let has_predecessor = (self.scripts).has_unadmitted_predecessor(submitter, transaction);
+        if !is_blocked && !has_predecessor || self.views.find_batch(&transaction.id()).is_some() {
             return false;
         }
-        let wait = self
-            .flow
-            .check_admission(self.rank_transaction(transaction), self.local.sizes());
+        let rank = self.rank_transaction(transaction).omit_ancestors();
+        let wait = self.flow.check_admission(rank, self.local.sizes());
+        let key = (submitter.into(), rank.is_urgent && !has_predecessor);
         // Charging by size also bounds the memory of the queue.
         let work = estimate_work(transaction).max(transaction.size() as Work * WORK_PER_BYTE);
         let ancestor_work: Work = ancestors
@@ -334,7 +335,7 @@ impl Mempool {
             .map(|ancestor| estimate_work(ancestor))
             .sum();
         let queue = &mut self.scripts.queues[QueueKind::Admissions as usize];
-        let can_wait = wait.is_some() && queue.has_capacity(&source, work + ancestor_work);
+        let can_wait = wait.is_some() && queue.has_capacity(&key, work + ancestor_work);
         // Readers never cause the refusal of a spend.
         if !can_wait && !is_blocked {
             return false;
@@ -352,10 +353,10 @@ impl Mempool {
         if can_wait {
             for ancestor in ancestors {
                 let work = estimate_work(&ancestor);
-                queue.push_request(source, Request::Ancestor(submitter, ancestor), work);
+                queue.push_request(key, Request::Ancestor(submitter, ancestor), work);
             }
             queue.push_request(
-                source,
+                key,
                 Request::Admission(submitter, transaction.clone(), effects.now() + MAX_BACKLOG),
                 work,
             );
@@ -379,7 +380,7 @@ impl Mempool {
             _ if !self.scripts.is_unchecked(transaction) => Verification::Passed,
             None | Some(Verification::Unverified) => {
                 self.scripts.queues[QueueKind::Admissions as usize].push_request(
-                    Source::Tracked,
+                    (Source::Tracked, false),
                     Request::Tracked(transaction.clone()),
                     estimate_work(transaction),
                 );
@@ -471,7 +472,7 @@ impl Mempool {
                 .get_bundled(request.hash, request.index, &self.views)
         {
             self.scripts.queues[QueueKind::Bundles as usize].push_request(
-                Source::Origin(request.origin),
+                (Source::Origin(request.origin), false),
                 Request::Bundled(request),
                 estimate_work(&transaction),
             );

@@ -157,6 +157,21 @@ fn an_urgent_fee_is_refused_only_behind_those_that_pay_as_much() {
 }
 
 #[test]
+fn a_cheap_parent_in_a_full_queue_does_not_get_an_urgent_child_refused() {
+    let network = create_slow_network_of(200);
+    let mut node = create_congested_node(&network);
+    assert!(count_admitted(&mut node, 0..600) < 600);
+    // They fill the node's own part of the highest fees, but not that of the network.
+    for index in 1_000..1_010 {
+        node.submit_transaction(&create_padded_bid(&network, index, 1_000))
+            .unwrap();
+    }
+    let parent = network.create_payment(100);
+    let child = network.sign_transaction(begin_child(&[&parent]).set_fee_percent(350));
+    node.submit_transaction(&child).unwrap();
+}
+
+#[test]
 fn a_full_queue_of_minimum_fees_leaves_urgent_fees_a_third_of_the_lane() {
     let network = create_network();
     let mut node = TestNode::new(&network);

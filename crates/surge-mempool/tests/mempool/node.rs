@@ -37,7 +37,11 @@ pub fn create_network() -> TestNetwork {
 pub const SLOW_BYTES_PER_S: u64 = 5_000;
 
 pub fn create_slow_network() -> TestNetwork {
-    TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {
+    create_slow_network_of(3)
+}
+
+pub fn create_slow_network_of(pool_count: usize) -> TestNetwork {
+    TestNetwork::with_genesis(ChainRule::Pipelined, &vec![1; pool_count], |genesis| {
         surge_consensus::testing::set_long_intervals(genesis);
         genesis.parameters.budget_rate_bytes_s = SLOW_BYTES_PER_S;
         genesis.parameters.budget_depth_bytes = 32 * SLOW_BYTES_PER_S;

@@ -107,6 +107,40 @@ fn an_urgent_child_takes_its_parent_out_of_the_backlog_if_it_pays_for_both() {
 }
 
 #[test]
+fn an_urgent_child_and_its_parent_in_the_backlog_compete_with_their_mean_fee() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    let backlog = fill_backlog(&mut node);
+    // Both together pay less than three times their minimum.
+    let parent = &backlog[400];
+    let child = network.sign_transaction(begin_child(&[parent]).set_fee_percent(350));
+    node.submit_transaction(&child).unwrap();
+    node.advance_seconds(3);
+    let sealed_ids = node.get_sealed_ids();
+    assert!(sealed_ids.ends_with(&collect_ids([parent, &child])));
+}
+
+#[test]
+fn a_share_that_an_outage_has_lowered_causes_no_refusal_while_other_origins_do_not_wait() {
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1; 200]);
+    let mut node = TestNode::new(&network);
+    let mut payments = (0..).map(|index| create_large_payment(&network, index, 10_000));
+    node.receive_transactions(&Vec::from_iter(payments.by_ref().take(64)));
+    node.advance_seconds(30);
+    assert_eq!(node.get_metric("mempool_outage"), 1);
+    end_outage(&mut node);
+
+    // The backlogs of other nodes fill the link, and this node's load is ten times its share.
+    node.load.download_backlog_bytes = 2_000_000;
+    for payment in payments.take(40) {
+        node.submit_transaction(&payment).unwrap();
+        node.advance_step();
+        node.advance_step();
+    }
+    assert!(node.get_metric("mempool_queued_bytes") > 300_000);
+}
+
+#[test]
 fn a_node_with_a_small_share_leaves_a_long_outage_although_its_bundles_have_expired() {
     let network = TestNetwork::new(ChainRule::Pipelined, &[1; 100]);
     let mut node = TestNode::new(&network);

@@ -264,6 +264,48 @@ fn a_script_runs_again_if_its_parent_is_admitted_during_the_job() {
 }
 
 #[test]
+fn a_script_runs_again_if_a_block_or_a_bundle_brings_its_parent_during_the_job() {
+    for is_in_block in [true, false] {
+        let network = create_network();
+        let mut node = TestNode::new(&network);
+        let [parent, child] = create_script_child(&network);
+        let (slot, ..) = network.find_leader(node.chain.tip(), node.get_slot() + 2);
+        node.effects.now = network.config.get_slot_start(slot - 1);
+        (node.mempool).submit(&mut node.effects, SubmissionId(0), ClientKey(0), child);
+        let job = node.effects.poll_job().unwrap();
+        match is_in_block {
+            true => node.add_body(&[&parent]),
+            false => node.receive_transactions(&[parent]),
+        }
+        node.run_job(job);
+        node.advance_seconds(1);
+        assert!(matches!(node.answers[..], [Ok(())]), "{:?}", node.answers);
+    }
+}
+
+#[test]
+fn the_cheap_scripts_of_a_client_do_not_exclude_its_urgent_script() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let script = CostlyScript::create_succeeding(ExecutionParameters::default().get_max_units());
+    let mints = Vec::from_iter((0..=200).map(|index| {
+        let fee_percent = if index == 200 { 400 } else { 100 };
+        network.sign_transaction(begin_mint(&network, index, &script).set_fee_percent(fee_percent))
+    }));
+    for (mint, id) in mints.iter().zip(0..) {
+        (node.mempool).submit(
+            &mut node.effects,
+            SubmissionId(id),
+            ClientKey(0),
+            mint.clone(),
+        );
+    }
+    node.advance_step();
+    assert!(node.has_admission(&mints[200]));
+    assert!(!node.has_admission(&mints[199]));
+}
+
+#[test]
 fn a_submission_whose_script_has_waited_for_seconds_is_refused() {
     let network = create_network();
     let mut node = TestNode::new(&network);
