@@ -15,7 +15,7 @@ use super::{
     get_memory_limit,
     lifecycle::RECHECK_INTERVAL,
     local::{Entry, QueueClass, Rank, Stage},
-    pending::{Conflict, TrackedTransactions, Verdict},
+    pending::{Conflict, Verdict},
     postponement::Submission,
     replacement::Resolution,
     validation::{Ancestors, Purpose},
@@ -274,19 +274,20 @@ impl Mempool {
     }
 
     pub(super) fn count_script_bytes(&self, transaction: &VerifiedTransaction) -> u64 {
-        let ledger = &self.views.branch.ledger;
         fees::count_script_bytes(&self.get_parameters().ledger, transaction, |reference| {
-            (self.local.get_output(reference)).or_else(|| ledger.get_output(reference))
+            self.get_output(reference)
         })
+    }
+
+    /// Returns whether the fee of `transaction` itself is urgent, whatever its ancestors pay.
+    pub(super) fn has_urgent_fee(&self, transaction: &VerifiedTransaction) -> bool {
+        let script_bytes = self.count_script_bytes(transaction);
+        fees::is_urgent(&self.get_parameters().ledger, transaction, script_bytes)
     }
 
     /// A transaction takes its queued ancestors along, so it ranks no higher than all of them together.
     fn rank_at_level(&self, transaction: &VerifiedTransaction, level: FeeLevel) -> Rank {
-        let has_urgent_fee = fees::is_urgent(
-            &self.get_parameters().ledger,
-            transaction,
-            self.count_script_bytes(transaction),
-        );
+        let has_urgent_fee = self.has_urgent_fee(transaction);
         let mut rank = Rank {
             level,
             chain_level: level,
@@ -468,11 +469,7 @@ impl Mempool {
         let is_lane_off = !self.pool.is_lane_active(&self.views)
             && !self.pool.is_lane_stalled()
             && !self.flow.lane.is_saturated();
-        let is_urgent = fees::is_urgent(
-            &self.get_parameters().ledger,
-            transaction,
-            self.count_script_bytes(transaction),
-        );
+        let is_urgent = self.has_urgent_fee(transaction);
         let awaits_parent = has_backlog && self.local.iter_parents(transaction).next().is_some();
         is_lane_off || !awaits_parent && self.traffic.fits_bodies(self.flow.limits(), is_urgent)
     }

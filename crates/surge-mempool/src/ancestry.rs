@@ -4,9 +4,7 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use surge_consensus::Timestamp;
 use surge_core::SubmitError;
-use surge_ledger::{
-    LedgerBatch, OutputReference, Slot, TransactionError, TransactionId, VerifiedTransaction,
-};
+use surge_ledger::{LedgerBatch, OutputReference, Slot, TransactionId, VerifiedTransaction};
 
 use super::{
     Mempool,
@@ -34,26 +32,7 @@ impl StakeCache {
     }
 }
 
-/// Calls `check` with `batch`. If `transaction` breaks a stake rule there, and `budget` permits, calls
-/// it again after the stake actions of the ancestors that `get_pending` returns.
-pub(super) fn check_after_ancestors<'a, T>(
-    batch: &LedgerBatch,
-    transaction: &'a VerifiedTransaction,
-    get_pending: impl Fn(&TransactionId) -> Option<&'a VerifiedTransaction>,
-    budget: &mut TraversalBudget,
-    check: impl Fn(&LedgerBatch) -> Result<T, TransactionError>,
-) -> Result<T, TransactionError> {
-    let result = check(batch);
-    if !matches!(result, Err(TransactionError::Stake(_))) {
-        return result;
-    }
-    let mut batch = batch.clone();
-    list_ancestors(transaction, get_pending, budget)
-        .and_then(|ancestors| assume_stake_actions(&mut batch, ancestors, budget))
-        .map_or(result, |()| check(&batch))
-}
-
-fn assume_stake_actions(
+pub(super) fn assume_stake_actions(
     batch: &mut LedgerBatch,
     ancestors: Vec<&VerifiedTransaction>,
     budget: &mut TraversalBudget,
@@ -87,8 +66,8 @@ impl Mempool {
         // Batchers chain withdrawals of zero, for which a traversal each would be quadratic.
         let epoch = self.config.get_epoch(self.config.get_slot(now));
         if transaction.is_endorsable(version)
-            && (self
-                .select_ledger(transaction, epoch)
+            && ((self.validator.transitioned_ledger)
+                .get_ledger(&self.views, epoch)
                 .check_withdrawals(transaction))
             .is_ok()
         {
@@ -249,7 +228,7 @@ fn find_ancestry_conflict(
 }
 
 /// Returns the ancestors of `transaction` through those that `get_pending` returns. Parents precede children.
-fn list_ancestors<'a>(
+pub(super) fn list_ancestors<'a>(
     transaction: &'a VerifiedTransaction,
     get_pending: impl Fn(&TransactionId) -> Option<&'a VerifiedTransaction>,
     budget: &mut TraversalBudget,

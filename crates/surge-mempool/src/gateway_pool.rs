@@ -428,12 +428,7 @@ impl Mempool {
 
     /// Returns whether every output that `transaction` needs is listed, and no active rival spends one.
     fn has_free_inputs(&self, transaction: &VerifiedTransaction) -> bool {
-        let ledger = &self.views.branch.ledger;
-        let is_listed = |input| {
-            (self.local.get_output(input))
-                .or_else(|| ledger.get_output(input))
-                .is_some()
-        };
+        let is_listed = |input| self.get_output(input).is_some();
         transaction.iter_dependencies().all(is_listed)
             && !self.has_suspended_parent(transaction)
             && self.local.iter_conflicts(transaction).next().is_none()

@@ -10,7 +10,7 @@ use surge_core::ClientKey;
 use surge_ledger::{TransactionId, Work};
 
 use super::{
-    Mempool, fees,
+    Mempool,
     lane::MAX_WAIT,
     local::{Entry, Stage},
     pending::{ListedTransactions, WorkExhausted},
@@ -110,8 +110,7 @@ impl Mempool {
                 .is_some_and(|spender| spender.client == client)
         };
         let transaction = &entry.transaction;
-        let script_bytes = self.count_script_bytes(transaction);
-        !fees::is_urgent(&self.get_parameters().ledger, transaction, script_bytes)
+        !self.has_urgent_fee(transaction)
             && now < self.compute_reader_deadline(entry)
             && transaction
                 .reference_inputs()

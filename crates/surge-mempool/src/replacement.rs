@@ -10,7 +10,7 @@ use super::{
     admission::OVERLOADED,
     fees,
     local::{Entry, LocalTransactions, Rank, Stage},
-    pending::{BundleIndex, ListedTransactions, TrackedTransactions, WorkExhausted},
+    pending::{BundleIndex, ListedTransactions, WorkExhausted},
     validation::{Ancestors, Purpose, TraversalBudget},
 };
 
@@ -76,11 +76,9 @@ impl Mempool {
     }
 
     pub(super) fn is_locked_by_script(&self, reference: &OutputReference) -> bool {
-        (self.local.get_output(reference))
-            .or_else(|| self.views.branch.ledger.get_output(reference))
-            .is_some_and(|output| {
-                matches!(output.address().payment_credential(), Credential::Script(_))
-            })
+        self.get_output(reference).is_some_and(|output| {
+            matches!(output.address().payment_credential(), Credential::Script(_))
+        })
     }
 
     fn classify_spend(

@@ -29,6 +29,7 @@ use super::{
     fees::WORK_PER_BYTE,
     lane::MAX_WAIT,
     local::Verification,
+    pending::PendingState,
     pool::CHECK_INTERVAL,
     postponement::{Arrival, Submission},
     validation::{MAX_TRANSACTION_WORK, Purpose},
@@ -162,12 +163,8 @@ struct Check {
 impl Check {
     fn run_scripts(&self) -> Result<(), TransactionError> {
         self.batch.as_ref().map_or(Ok(()), |batch| {
-            batch.check_with_scripts(&self.transaction, |reference| {
-                let parent = self.pending_parents.get(&reference.transaction_id);
-                parent
-                    .and_then(|parent| parent.get_output(reference.index))
-                    .or_else(|| batch.get_output(reference))
-            })
+            PendingState::new(batch, |id| Some(self.pending_parents.get(id)?))
+                .check_with_scripts(&self.transaction)
         })
     }
 }
@@ -656,7 +653,7 @@ impl Mempool {
         }
         let batch = self.scripts.is_unchecked(&transaction).then(|| {
             let (mut batch, ancestors) = (
-                self.begin_validation(effects, &transaction),
+                self.begin_validation(effects, transaction.has_stake_actions()),
                 Default::default(),
             );
             // Without them the check fails, and admission then reports the overload.

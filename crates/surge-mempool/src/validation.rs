@@ -1,20 +1,21 @@
 //! Validates a transaction on the live branch plus the outputs of pending transactions.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::{IndexMap, IndexSet};
 use surge_consensus::Timestamp;
 use surge_core::TokenBucket;
 use surge_ledger::{
-    Epoch, Lane, LedgerBatch, LedgerState, OutputReference, TransactionError, TransactionId,
-    VerifiedTransaction, Work,
+    LedgerBatch, Output, OutputReference, TransactionError, TransactionId, VerifiedTransaction,
+    Work,
 };
 
 use super::{
     Mempool,
-    batches::Views,
-    pending::{Resolver, TrackedTransactions, Verdict, WorkExhausted},
+    pending::{
+        PendingState, Resolver, TrackedTransactions, TransitionCache, Verdict, WorkExhausted,
+    },
 };
 use crate::Effects;
 
@@ -53,24 +54,6 @@ pub(super) enum Purpose {
     Admission,
     Revalidation,
     Reservation,
-}
-
-/// One live branch after a due epoch transition, which is too slow to repeat per submission or query.
-#[derive(Debug, Default)]
-pub(super) struct TransitionCache(Mutex<Option<(Epoch, LedgerState)>>);
-
-impl TransitionCache {
-    /// Returns the state of the live branch of `views` as a block of `epoch` would find it.
-    pub fn get_ledger(&self, views: &Views, epoch: Epoch) -> LedgerState {
-        let ledger = &views.branch.ledger;
-        if epoch <= views.chain.tip().praos.context().epoch {
-            return ledger.clone();
-        }
-        let mut cached = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        cached.take_if(|(cached_epoch, _)| *cached_epoch != epoch);
-        let (_, ledger) = cached.get_or_insert_with(|| (epoch, ledger.begin_epoch(epoch)));
-        ledger.clone()
-    }
 }
 
 #[derive(Debug)]
@@ -146,7 +129,7 @@ impl Mempool {
         ancestors: &Ancestors,
         purpose: Purpose,
     ) -> Result<Work, TransactionError> {
-        let mut batch = self.begin_validation(effects, transaction);
+        let mut batch = self.begin_validation(effects, transaction.has_stake_actions());
         let has_assumed_actions = self
             .apply_pending_stake_actions(effects.now(), &mut batch, transaction, ancestors, purpose)
             .map_err(|WorkExhausted| TransactionError::BatchWorkExceeded {
@@ -160,15 +143,10 @@ impl Mempool {
             let other_work = transaction.get_stateless_work() - transaction.get_application_work();
             batch.set_work_limit(other_work.saturating_add(ORDINARY_WORK));
         }
-        let result = batch.check_transaction(transaction, |reference| {
-            (self.local.get_output(reference))
-                .or_else(|| batch.get_output(reference))
-                .or_else(|| {
-                    ancestors
-                        .get(&reference.transaction_id)?
-                        .get_output(reference.index)
-                })
+        let state = PendingState::new(&batch, |id| {
+            (self.local.get_pending(id)).or_else(|| Some(ancestors.get(id)?))
         });
+        let result = state.check_transaction(transaction);
         self.validator
             .charge_work(effects.now(), purpose, batch.consumed_work());
         if let (Some(batch), Ok(_)) = (reusable_batch, &result) {
@@ -178,25 +156,23 @@ impl Mempool {
         result
     }
 
-    /// Returns an empty batch on the live branch, in which to check `transaction` now.
+    /// Returns an empty batch on the live branch now. See [`TransitionCache::begin_batch`].
     pub(super) fn begin_validation(
         &mut self,
         effects: &Effects,
-        transaction: &VerifiedTransaction,
+        for_stake_actions: bool,
     ) -> LedgerBatch {
-        let epoch = self.config.get_epoch(self.get_slot(effects));
-        self.begin_batch(effects, self.select_ledger(transaction, epoch))
-    }
-
-    fn begin_batch(&mut self, effects: &Effects, ledger: LedgerState) -> LedgerBatch {
         // The epoch may have begun since the last tick.
         self.update_parameters(effects);
-        let slot = self.get_slot(effects);
-        let epoch = self.config.get_epoch(slot);
-        let context =
-            self.config
-                .create_batch_context(self.get_parameters(), slot, epoch, Lane::Ranking);
-        ledger.begin_batch(&self.get_parameters().ledger, context)
+        let (cache, slot) = (&self.validator.transitioned_ledger, self.get_slot(effects));
+        cache.begin_batch(&self.views, &self.config, slot, for_stake_actions)
+    }
+
+    /// Returns an output of the live branch or of a tracked, pending transaction.
+    pub(super) fn get_output(&self, reference: &OutputReference) -> Option<Output> {
+        (self.local.get_pending(&reference.transaction_id))
+            .and_then(|parent| parent.get_output(reference.index))
+            .or_else(|| self.views.branch.ledger.get_output(reference))
     }
 
     /// Returns the ancestors of `transaction` that only the pool has, parents first.
@@ -221,9 +197,7 @@ impl Mempool {
     ) -> Result<Vec<(Arc<VerifiedTransaction>, Verdict)>, WorkExhausted> {
         let max_work = self.validator.get_search_limit(effects.now(), purpose);
         // Any of them may have stake actions.
-        let epoch = self.config.get_epoch(self.get_slot(effects));
-        let ledger = (self.validator.transitioned_ledger).get_ledger(&self.views, epoch);
-        let batch = self.begin_batch(effects, ledger);
+        let batch = self.begin_validation(effects, true);
         let mut resolver =
             Resolver::new(batch, &self.views, &self.local, self.pool.index(), max_work);
         let result = ids
@@ -281,18 +255,5 @@ impl Mempool {
                     .then(|| (ancestor.id(), ancestor))
             })
             .collect()
-    }
-
-    /// Returns the live branch's state. Rewards and pools change at an epoch transition, so for
-    /// stake actions it includes one that is due but that no block has applied yet.
-    pub(super) fn select_ledger(
-        &self,
-        transaction: &VerifiedTransaction,
-        epoch: Epoch,
-    ) -> LedgerState {
-        match transaction.has_stake_actions() {
-            true => (self.validator.transitioned_ledger).get_ledger(&self.views, epoch),
-            false => self.views.branch.ledger.clone(),
-        }
     }
 }

@@ -8,6 +8,7 @@ mod order;
 mod output_index;
 mod query;
 mod resolver;
+mod state;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -26,10 +27,11 @@ pub(super) use self::{
     index::{BundleIndex, Group, GroupChange, Source},
     order::{ListedTransactions, ReaderIndex},
     resolver::{Resolver, TrackedTransactions, Verdict, WorkExhausted},
+    state::{PendingState, TransitionCache},
 };
 use surge_core::{BranchView, ChainView};
 
-use super::{batches::Views, validation::TransitionCache};
+use super::batches::Views;
 
 /// A hash map whose clones share their unchanged entries.
 type PersistentMap<Key, Value> = GenericHashMap<Key, Value, RandomState, DefaultSharedPtr>;

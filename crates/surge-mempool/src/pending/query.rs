@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use foldhash::HashMap;
 use surge_consensus::ChainConfig;
 use surge_ledger::{
-    Lane, LedgerBatch, Output, OutputReference, Slot, TransactionId, VerifiedTransaction, Work,
+    LedgerBatch, Output, OutputReference, Slot, TransactionId, VerifiedTransaction, Work,
 };
 
 use super::{
@@ -34,13 +34,7 @@ pub struct PendingQuery<'a> {
 impl PendingView {
     /// Returns an empty batch on the live branch, after an epoch transition that is due at `slot`.
     pub(super) fn begin_batch(&self, config: &ChainConfig, slot: Slot) -> LedgerBatch {
-        let parameters = self.chain().tip().praos.get_parameters(config, slot);
-        let context =
-            config.create_batch_context(parameters, slot, config.get_epoch(slot), Lane::Ranking);
-        (self
-            .transitioned_ledger
-            .get_ledger(&self.views, context.epoch))
-        .begin_batch(&parameters.ledger, context)
+        (self.transitioned_ledger).begin_batch(&self.views, config, slot, true)
     }
 
     pub fn begin_query(&self, config: &ChainConfig, slot: Slot) -> PendingQuery<'_> {

@@ -8,9 +8,8 @@ use surge_ledger::{
     LedgerBatch, Output, OutputReference, TransactionId, VerifiedTransaction, Work,
 };
 
-use super::BundleIndex;
+use super::{BundleIndex, PendingState};
 use crate::{
-    ancestry::check_after_ancestors,
     batches::Views,
     validation::{MAX_TRANSACTION_WORK, TraversalBudget},
 };
@@ -21,10 +20,6 @@ pub(crate) trait TrackedTransactions {
 
     /// Returns a pending transaction that the live branch lacks.
     fn get_pending(&self, id: &TransactionId) -> Option<&VerifiedTransaction>;
-
-    fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        (self.get_pending(&reference.transaction_id)?).get_output(reference.index)
-    }
 }
 
 /// The validity of an untracked transaction and its ancestors on the live branch.
@@ -77,15 +72,18 @@ impl<'a> Resolver<'a> {
 
     /// Returns an output of the live branch, or of a transaction that is tracked or has a verdict.
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        (self.tracked.get_output(reference))
-            .or_else(|| self.batch.get_output(reference))
-            .or_else(|| (self.get_valid(&reference.transaction_id)?).get_output(reference.index))
+        self.get_state().get_output(reference)
     }
 
-    /// Returns a transaction with a verdict other than [`Verdict::Invalid`].
-    fn get_valid(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
-        let (transaction, verdict) = self.verdicts.get(id)?;
-        (*verdict != Verdict::Invalid).then_some(transaction)
+    fn get_state<'b>(
+        &'b self,
+    ) -> PendingState<'b, impl Fn(&TransactionId) -> Option<&'b VerifiedTransaction>> {
+        PendingState::new(&self.batch, |id| {
+            self.tracked.get_pending(id).or_else(|| {
+                let (transaction, verdict) = self.verdicts.get(id)?;
+                (*verdict != Verdict::Invalid).then_some(transaction)
+            })
+        })
     }
 
     /// Adds verdicts on transaction `id` and its ancestors, as far as only bundles have them.
@@ -122,13 +120,9 @@ impl<'a> Resolver<'a> {
         for copy in self.bundles.iter_copies(id) {
             self.charge_work(copy.transaction)?;
             let mut budget = self.stake_budget;
-            let result = check_after_ancestors(
-                &self.batch,
-                copy.transaction,
-                |id| self.tracked.get_pending(id).or_else(|| self.get_valid(id)),
-                &mut budget,
-                |batch| batch.check_transaction(copy.transaction, |input| self.get_output(input)),
-            );
+            let result =
+                (self.get_state())
+                    .check_after_ancestors(copy.transaction, &mut budget, |_, _| true);
             self.remaining_work =
                 (self.remaining_work).saturating_sub(self.stake_budget.0 - budget.0);
             self.stake_budget = budget;

@@ -15,6 +15,7 @@ use surge_ledger::{
 use super::{BundlePool, Mask, entry::PoolEntry, iter_masked};
 use crate::{
     batches::{Change, Views},
+    pending::PendingState,
     selection::begin_batch,
     validation::WORK_PER_S,
 };
@@ -146,7 +147,7 @@ impl Examiner {
             .and_then(|start_index| find_missing_dependency(batch, transaction, start_index));
         let result = match missing {
             Some((_, reference)) => Err(TransactionError::MissingInput(reference)),
-            None => batch.check_transaction(transaction, |input| batch.get_output(input)),
+            None => PendingState::new(batch, |_| None).check_transaction(transaction),
         };
         match result {
             Ok(_) => {}
@@ -169,7 +170,7 @@ impl Examiner {
 }
 
 impl BundlePool {
-    /// Sets the node's [`JobScheduler::get_slowdown`](crate::Host::get_slowdown).
+    /// Sets the node's [`Host::get_slowdown`](crate::Host::get_slowdown).
     pub fn set_slowdown(&mut self, slowdown: f64) {
         self.examiner.slowdown = slowdown;
     }

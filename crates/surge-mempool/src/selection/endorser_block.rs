@@ -15,7 +15,7 @@ use super::{
     contests::Contests,
     selector::{Position, Selector},
 };
-use crate::{fees::FeeLevel, pool::Candidate};
+use crate::{fees::FeeLevel, pending::PendingState, pool::Candidate};
 
 /// Upper bound on the encoding of one manifest entry with its share of a write set hash.
 const MAX_ENTRY_BYTES: u64 = 64;
@@ -358,7 +358,8 @@ impl ManifestBuilder<'_> {
     /// Returns the size of the independent, valid transactions from `position` to the end of its
     /// bundle. Spam that has used up the allowance must not block the good bundles after it.
     fn estimate_valid_bytes(&self, position: Position) -> u64 {
-        let (batch, mut inputs) = (&self.selector.batch, HashSet::default());
+        let state = PendingState::new(&self.selector.batch, |_| None);
+        let mut inputs = HashSet::default();
         self.selector
             .read_ready(position.candidate_index)
             .filter(|(other, transaction)| {
@@ -367,9 +368,7 @@ impl ManifestBuilder<'_> {
                         .inputs()
                         .iter()
                         .all(|input| inputs.insert(*input))
-                    && batch
-                        .check_transaction(transaction, |input| batch.get_output(input))
-                        .is_ok()
+                    && state.check_transaction(transaction).is_ok()
             })
             .map(|(_, transaction)| transaction.size() as u64)
             .sum()

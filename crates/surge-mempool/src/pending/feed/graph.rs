@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
 use indexmap::IndexSet;
-use surge_ledger::{Output, OutputReference, TransactionId, VerifiedTransaction};
+use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 
 use super::FeedTransaction;
 use crate::pending::{Conflict, ListedTransactions};
@@ -135,11 +135,6 @@ impl DependencyGraph {
         let mut entries = Vec::from_iter(self.entries.values().filter(|entry| is_match(entry)));
         entries.sort_unstable_by_key(|entry| entry.sequence);
         Vec::from_iter(entries.iter().map(|entry| entry.pending.clone()))
-    }
-
-    /// Returns an output of a transaction that the live branch lacks.
-    pub fn get_unselected_output(&self, reference: &OutputReference) -> Option<Output> {
-        (self.get_listed(&reference.transaction_id)?).get_output(reference.index)
     }
 
     pub fn iter_children(&self, parent: TransactionId) -> impl Iterator<Item = TransactionId> {

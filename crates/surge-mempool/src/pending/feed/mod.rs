@@ -24,9 +24,8 @@ use surge_ledger::{
 };
 
 use self::{graph::DependencyGraph, withheld::WithheldTransactions};
-use super::{Conflict, Group, ListedTransactions, PendingView, Tracked};
+use super::{Conflict, Group, ListedTransactions, PendingState, PendingView, Tracked};
 use crate::{
-    ancestry::check_after_ancestors,
     batches::{AppliedBatch, Change, Views, iter_block_batches},
     validation::{MAX_TRANSACTION_WORK, TraversalBudget},
 };
@@ -460,27 +459,15 @@ impl Update<'_> {
         transaction: &VerifiedTransaction,
     ) -> Result<Vec<Address>, TransactionError> {
         let feed = &*self.feed;
-        let check = |batch: &LedgerBatch| {
-            let mut spent_addresses = Vec::with_capacity(transaction.inputs().len());
-            batch.check_transaction(transaction, |reference| {
-                let output = (feed.graph.get_unselected_output(reference))
-                    .or_else(|| batch.get_output(reference))
-                    .filter(|_| !feed.missing_ids.contains(&reference.transaction_id))?;
-                if transaction.inputs().binary_search(reference).is_ok() {
-                    spent_addresses.push(output.address());
-                }
-                Some(output)
-            })?;
-            Ok(spent_addresses)
-        };
-        let get_pending = |id: &_| feed.graph.get_listed(id);
-        check_after_ancestors(
-            &self.batch,
-            transaction,
-            get_pending,
-            &mut self.stake_budget,
-            check,
-        )
+        let mut spent_addresses = vec![None; transaction.inputs().len()];
+        let state = PendingState::new(&self.batch, |id| feed.graph.get_listed(id));
+        state.check_after_ancestors(transaction, &mut self.stake_budget, |reference, output| {
+            if let Ok(index) = transaction.inputs().binary_search(reference) {
+                spent_addresses[index] = Some(output.address());
+            }
+            !feed.missing_ids.contains(&reference.transaction_id)
+        })?;
+        Ok(spent_addresses.into_iter().flatten().collect())
     }
 
     fn report_transaction(&mut self, pending: Arc<FeedTransaction>, is_selected: bool) {
