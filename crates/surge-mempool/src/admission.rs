@@ -17,7 +17,7 @@ use super::{
     local::{Entry, QueueClass, Rank, Stage},
     pending::{Conflict, Verdict},
     postponement::Submission,
-    replacement::Resolution,
+    precedence::Resolution,
     validation::{Ancestors, Purpose},
 };
 use crate::{Effects, Output};

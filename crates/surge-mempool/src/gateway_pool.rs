@@ -22,7 +22,7 @@ use super::{
     local::{Rank, Stage, Verification},
     pending::TrackedTransactions,
     postponement::Submission,
-    replacement::Resolution,
+    precedence::Resolution,
     validation::Ancestors,
 };
 use crate::{Effects, Output};

@@ -3,7 +3,7 @@
 //! A transaction passes through the modules in this order:
 //!
 //! 1. `admission` validates it and writes it to disk, within the rules of `ancestry`, `copies`,
-//!    `replacement`, `speculation` and `reservation`. `local` tracks it from then on. Its Plutus
+//!    `precedence` and `speculation`. `local` tracks it from then on. Its Plutus
 //!    `scripts` run in a job beforehand.
 //! 2. `release` takes it from the queue when `flow` permits, and `claims` checks that no other
 //!    node is about to bundle it. The `bundler` seals it, or a peer that seals sooner does, in
@@ -55,12 +55,10 @@ mod pacer;
 mod pending;
 mod pool;
 mod postponement;
+mod precedence;
 mod price;
-mod readers;
 mod recovery;
 mod release;
-mod replacement;
-mod reservation;
 mod revival;
 mod scripts;
 mod selection;

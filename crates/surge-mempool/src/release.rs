@@ -14,7 +14,7 @@ use super::{
     lane::LaneState,
     local::{Entry, QueueClass, QueueOrder, Stage},
     overload::MAX_BURST_WAIT,
-    readers::ReaderSearch,
+    precedence::ReaderSearch,
 };
 use crate::Effects;
 

@@ -12,10 +12,9 @@ use surge_ledger::{Lane, Slot, VerifiedTransaction, Work};
 
 use super::{
     MempoolSnapshot, begin_batch,
-    contests::Contests,
     selector::{Position, Selector},
 };
-use crate::{fees::FeeLevel, pending::PendingState, pool::Candidate};
+use crate::{fees::FeeLevel, pending::PendingState, pool::Candidate, precedence::Contests};
 
 /// Upper bound on the encoding of one manifest entry with its share of a write set hash.
 const MAX_ENTRY_BYTES: u64 = 64;

@@ -2,7 +2,6 @@
 
 mod awaited;
 mod body;
-mod contests;
 mod endorser_block;
 mod packages;
 mod reserve;

@@ -21,7 +21,7 @@ const MAX_DELAY_FACTOR: f64 = 3.0;
 
 /// The conflicts among the candidates that run Plutus scripts.
 #[derive(Default)]
-pub(super) struct Contests {
+pub(crate) struct Contests {
     /// Multiplies [`PROPAGATION_DELAY`] for the window, and [`SELECTION_TIMEOUT`] for the timeout.
     delay_factor: f64,
     /// By transaction, a rival that pays more and has arrived in time.

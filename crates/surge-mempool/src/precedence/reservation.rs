@@ -7,15 +7,16 @@
 use surge_core::SubmitError;
 use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 
-use super::{Mempool, SELECTION_TIMEOUT, local::Rank, pending::Verdict, validation::Purpose};
-use crate::Effects;
+use crate::{
+    Effects, Mempool, SELECTION_TIMEOUT, local::Rank, pending::Verdict, validation::Purpose,
+};
 
 /// Most spenders of one input that are examined.
 const MAX_SPENDER_COUNT: usize = 8;
 
 impl Mempool {
     /// Fails if a bundled transaction has reserved an input of `transaction`.
-    pub(super) fn check_reservations(
+    pub(crate) fn check_reservations(
         &mut self,
         effects: &Effects,
         transaction: &VerifiedTransaction,

@@ -3,9 +3,9 @@
 use indexmap::IndexSet;
 use surge_consensus::Timestamp;
 use surge_core::SubmitError;
-use surge_ledger::{Coin, Credential, OutputReference, TransactionId, VerifiedTransaction};
+use surge_ledger::{Coin, TransactionId, VerifiedTransaction};
 
-use super::{
+use crate::{
     Mempool,
     admission::OVERLOADED,
     fees,
@@ -16,7 +16,7 @@ use super::{
 
 /// How the admission of a transaction resolves its conflicts with active ones.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Resolution {
+pub(crate) enum Resolution {
     /// This many rivals and descendants of them expire.
     Replace(usize),
     SuspendRivals,
@@ -25,7 +25,7 @@ pub(super) enum Resolution {
 
 impl Mempool {
     /// Fails if a tracked rival keeps `transaction`, which is valid, from being admitted.
-    pub(super) fn resolve_conflicts(
+    pub(crate) fn resolve_conflicts(
         &mut self,
         now: Timestamp,
         transaction: &VerifiedTransaction,
@@ -73,12 +73,6 @@ impl Mempool {
                 "pending transaction {rival_id} spends the same input: {rejection_reason}"
             )))
         }
-    }
-
-    pub(super) fn is_locked_by_script(&self, reference: &OutputReference) -> bool {
-        self.get_output(reference).is_some_and(|output| {
-            matches!(output.address().payment_credential(), Credential::Script(_))
-        })
     }
 
     fn classify_spend(

@@ -9,7 +9,7 @@ use surge_consensus::Timestamp;
 use surge_core::ClientKey;
 use surge_ledger::{TransactionId, Work};
 
-use super::{
+use crate::{
     Mempool,
     lane::MAX_WAIT,
     local::{Entry, Stage},
@@ -23,7 +23,7 @@ const READER_SEARCH_WORK: Work = 10_000_000;
 const INPUT_LOOKUP_WORK: Work = 5_000;
 
 /// The state that the searches of one release share.
-pub(super) struct ReaderSearch {
+pub(crate) struct ReaderSearch {
     budget: TraversalBudget,
     /// The results of [`Mempool::can_delay`], so that a chain of spends takes linear time.
     verdicts: HashMap<(Option<ClientKey>, TransactionId), bool>,
@@ -40,7 +40,7 @@ impl Default for ReaderSearch {
 
 impl Mempool {
     /// Returns whether the release of `spend` must wait for an earlier reader of one of its inputs.
-    pub(super) fn awaits_reader(
+    pub(crate) fn awaits_reader(
         &self,
         now: Timestamp,
         spend: &Entry,
@@ -120,7 +120,7 @@ impl Mempool {
     }
 
     /// Returns whether producers may select `entry` after a later transaction with the same fee level.
-    pub(super) fn may_be_overtaken(&self, entry: &Entry) -> bool {
+    pub(crate) fn may_be_overtaken(&self, entry: &Entry) -> bool {
         let rank = entry.rank;
         // A delegated parent is in another bundle, which may reach a producer later.
         let may_delegate = self.bundler.turn_time.is_some();
