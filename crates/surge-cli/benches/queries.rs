@@ -17,12 +17,13 @@ use futures_util::TryStreamExt;
 use rand::Rng;
 use reqwest::{Client, RequestBuilder};
 use surge_api::types::{ActivityReport, ChainEvent, NodeStatus, UnspentOutput};
+use surge_client::NodeApi;
 use surge_crypto::ed25519::SecretKey;
 use surge_ledger::{
     Address, BuiltTransaction, LedgerParameters, Output, OutputReference, TransactionBuilder,
     TransactionId, Value,
 };
-use surge_testbed::{driver::NodeApi, report::Percentiles};
+use surge_testbed::report::Percentiles;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};

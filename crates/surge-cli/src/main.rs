@@ -8,8 +8,8 @@ mod progress;
 use std::process::ExitCode;
 
 use clap::Parser;
+use surge_client::UnknownOutcome;
 use surge_runtime::log_queue::{flush_log, print_last_line};
-use surge_testbed::driver::UnknownOutcome;
 use surge_testbed::process::Interrupted;
 
 /// Exit code for bad input, and for any other error that kept a command from running.

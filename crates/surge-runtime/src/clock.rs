@@ -13,6 +13,11 @@ pub fn get_time() -> Timestamp {
             .unwrap_or_default()
 }
 
+/// Returns the whole seconds since the Unix epoch.
+pub fn get_unix_time_s() -> u64 {
+    get_time().duration_since(Timestamp(0)).as_secs()
+}
+
 /// A clock that starts at the wall clock's time and never steps. It also counts suspensions of the host.
 #[derive(Clone, Copy)]
 pub struct MonotonicClock {

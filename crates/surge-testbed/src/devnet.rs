@@ -9,14 +9,17 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use surge_client::{
+    NodeApi,
+    key_file::{KeyRole, write_signing_key},
+};
 use surge_consensus::{ChainRule, Genesis};
 use surge_crypto::ed25519;
 use surge_ledger::{Address, Coin, GenesisOutput, LedgerGenesis, Value};
 use surge_node::{GATEWAY_POOL_SIZE_RANGE, NodeConfig, read_json};
+use surge_runtime::clock::get_unix_time_s;
 
 use crate::{
-    driver::{NodeApi, get_unix_time_s},
-    key_file::{KeyRole, write_signing_key},
     network::plan_nodes,
     process::{self, Endpoint, NetworkLayout, NodeFiles, NodeProcess},
     scenario::NetworkSettings,
@@ -117,7 +120,7 @@ pub async fn run_devnet(
         for (node, process) in manifest.nodes.iter_mut().zip(&processes) {
             node.pid = process.pid();
         }
-        process::write_json(&manifest_path, &manifest)?;
+        surge_client::write_json(&manifest_path, &manifest)?;
         on_ready(&manifest);
         process::log_exits(&mut processes).await
     };
@@ -227,7 +230,7 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
         });
     }
     layout.write_gateway_pool()?;
-    process::write_json(&options.directory.join(LAYOUT_FILE), &manifest)?;
+    surge_client::write_json(&options.directory.join(LAYOUT_FILE), &manifest)?;
     Ok(manifest)
 }
 

@@ -7,7 +7,6 @@ pub mod devnet;
 pub mod driver;
 pub mod faulty;
 pub mod hosts;
-pub mod key_file;
 pub mod metric_series;
 pub mod network;
 pub mod process;

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use surge_api::types::UnspentOutput;
+use surge_client::{
+    NodeApi,
+    key_file::{KeyRole, read_signing_key},
+};
 use surge_crypto::ed25519::SecretKey;
 use surge_ledger::{Output, OutputReference};
 use surge_testbed::devnet::DevnetManifest;
-use surge_testbed::driver::NodeApi;
-use surge_testbed::key_file::{KeyRole, read_signing_key};
 
 /// Its nodes end with it.
 pub struct Devnet {

@@ -9,13 +9,13 @@ use foldhash::HashMap;
 use futures_util::TryStreamExt;
 use rand::Rng;
 use surge_api::types::ChainEvent;
+use surge_client::NodeApi;
 use surge_consensus::{BlockHash, Height};
 use surge_crypto::ed25519::SecretKey;
 use surge_ledger::{
     Address, BuiltTransaction, Credential, LedgerParameters, Output, OutputReference,
     TransactionBuilder, TransactionId, Value,
 };
-use surge_testbed::driver::NodeApi;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};

@@ -21,7 +21,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use surge_testbed::{driver::NodeApi, report::Percentiles};
+use surge_client::NodeApi;
+use surge_testbed::report::Percentiles;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};

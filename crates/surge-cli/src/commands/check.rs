@@ -3,7 +3,8 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
-use surge_testbed::{checker::check_live_chain, driver::NodeApi};
+use surge_client::NodeApi;
+use surge_testbed::checker::check_live_chain;
 
 #[derive(clap::Args)]
 pub struct CheckCommand {
@@ -19,7 +20,7 @@ impl CheckCommand {
     pub fn run(self) -> Result<ExitCode> {
         let genesis = surge_node::read_json(&self.genesis_file)?;
         let apis = NodeApi::connect_all(self.api_urls)?;
-        let summary = super::block_on(check_live_chain(&genesis, &apis, None))?;
+        let summary = surge_client::block_on(check_live_chain(&genesis, &apis, None))?;
         println!("{summary}");
         Ok(ExitCode::from(u8::from(!summary.violations.is_empty())))
     }

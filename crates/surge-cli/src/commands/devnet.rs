@@ -72,7 +72,7 @@ impl DevnetCommand {
             first_port: self.first_port,
             is_gateway_pool: self.gateway_pool,
         };
-        super::block_on(run_devnet(&options, |manifest| {
+        surge_client::block_on(run_devnet(&options, |manifest| {
             for node in &manifest.nodes {
                 println!("node {}: {}", node.index, node.api_url);
             }

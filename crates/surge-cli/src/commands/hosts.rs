@@ -3,6 +3,7 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
+use surge_client::block_on;
 use surge_testbed::{
     bench::run_remote_bench,
     hosts::{self, Deployment, FaultTimes, LoadOptions},
@@ -10,10 +11,7 @@ use surge_testbed::{
     report::write_report,
 };
 
-use super::{
-    block_on,
-    scenario::{Output, Overrides},
-};
+use super::scenario::{Output, Overrides};
 use crate::progress::create_progress_printer;
 
 #[derive(clap::Subcommand)]

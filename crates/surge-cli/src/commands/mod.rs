@@ -4,18 +4,12 @@ mod check;
 mod devnet;
 mod hosts;
 mod node;
-mod operator;
 mod randomized;
-mod restart;
-mod restore;
 mod scenario;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
-
-/// Upper bound on the threads that send requests, so that the nodes keep most of a large machine.
-const MAX_WORKER_THREAD_COUNT: usize = 4;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -26,10 +20,10 @@ pub enum Command {
     /// beyond 4,096 queued lines, it drops them.
     Node(node::NodeCommand),
     /// Creates a node's data directory from a backup.
-    Restore(restore::RestoreCommand),
+    Restore(surge_operator::RestoreCommand),
     /// Continues a chain that has lost confirmed blocks or signing records, if 75% of stake agrees.
     #[command(subcommand)]
-    Restart(restart::RestartCommand),
+    Restart(surge_operator::RestartCommand),
     /// Runs a local network with a funded faucet, until SIGINT or SIGTERM.
     ///
     /// The nodes have equal stake, and DIR/devnet.json lists them. The options are fixed when DIR
@@ -51,7 +45,7 @@ pub enum Command {
     #[command(subcommand)]
     Hosts(hosts::HostsCommand),
     #[command(flatten)]
-    Operator(operator::OperatorCommand),
+    Operator(surge_operator::OperatorCommand),
     /// Runs one node of a test network inside a wrapper that injects faults.
     #[command(hide = true)]
     FaultyNode(node::FaultyNodeCommand),
@@ -86,16 +80,4 @@ impl Command {
             Self::Simulate(_) | Self::CheckSeeds(_) | Self::ReplaySeed(_)
         )
     }
-}
-
-/// Runs `future` on the main thread, with worker threads for the tasks that it spawns.
-fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    let thread_count = std::thread::available_parallelism()?
-        .get()
-        .min(MAX_WORKER_THREAD_COUNT);
-    tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .enable_all()
-        .build()?
-        .block_on(future)
 }

@@ -122,7 +122,7 @@ impl BenchCommand {
     pub fn run(self) -> Result<ExitCode> {
         let plan = self.options.create_plan(self.scenario)?;
         let output = &self.options.output;
-        let report = super::block_on(run_bench(
+        let report = surge_client::block_on(run_bench(
             &plan,
             &output.directory,
             create_progress_printer(),

@@ -4,7 +4,7 @@ use std::{fs, net::TcpStream, os::unix::fs::PermissionsExt};
 
 use rustix::process::Signal;
 use serde_json::Value;
-use surge_testbed::driver::NodeApi;
+use surge_client::NodeApi;
 
 use crate::support::{Process, Workspace, send_signal, wait_until};
 

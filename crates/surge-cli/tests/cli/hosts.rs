@@ -3,10 +3,9 @@
 use std::{collections::BTreeSet, thread, time::Duration};
 
 use rustix::process::Signal;
+use surge_runtime::clock::get_unix_time_s;
 use surge_testbed::{
-    driver::{RunClock, get_unix_time_s},
-    network::LOAD_START_MS,
-    process::allocate_loopback_endpoints,
+    driver::RunClock, network::LOAD_START_MS, process::allocate_loopback_endpoints,
 };
 
 use crate::support::{FAST_CHAIN, Process, Workspace, wait_until};

@@ -8,7 +8,7 @@ use surge_consensus::{testing::TestNetwork, *};
 use surge_crypto::Hash32;
 use surge_node::{NodeConfig, SigningRecordFile};
 use surge_protocol::finality::SigningRecord;
-use surge_testbed::driver::get_unix_time_s;
+use surge_runtime::clock::get_unix_time_s;
 
 use crate::{
     devnet::{get_json, start_devnet},

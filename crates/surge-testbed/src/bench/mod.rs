@@ -7,11 +7,13 @@ use std::{fs, path::Path, pin::pin, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
+use surge_client::NodeApi;
+use surge_runtime::clock::get_unix_time_s;
 
 use crate::{
     checker::{Promise, ReplaySummary, check_history, check_live_chain},
     client::{Client, Progress, is_honest},
-    driver::{HttpDriver, LoadSource, NodeApi, RunClock, get_unix_time_s},
+    driver::{HttpDriver, LoadSource, RunClock},
     hosts::apply_fault_times,
     network::{LOAD_START_MS, NetworkPlan},
     process::{self, Endpoint, FaultInjector, NetworkLayout, NodeFiles, NodeProcess},

@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, future::try_join_all, stream};
 use surge_api::types::{Block, BlockObjects, CommitteeReport, NodeStatus};
+use surge_client::NodeApi;
 use surge_consensus::Genesis;
 use surge_ledger::TransactionId;
 
@@ -16,10 +17,7 @@ use super::{
     Promise, ReplaySummary,
     replay::{BlockReport, EbReport, Replay, Voters},
 };
-use crate::{
-    driver::NodeApi,
-    record::{BlockPoint, RunRecord},
-};
+use crate::record::{BlockPoint, RunRecord};
 
 /// Time after which the nodes that are still fetching their history are left out.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(30);

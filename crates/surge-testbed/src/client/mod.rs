@@ -68,8 +68,6 @@ pub use status::{DrainWait, StatusQuery};
 pub use storage::{StoredHistory, StoredRow};
 pub use submission::{SubmitRequest, create_row, iter_failover_order};
 
-/// Time after which a request without an answer counts as `Answer::NoResponse`.
-pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The latency within which a row counts as on time.
 pub const TARGET_LATENCY_MS: RunTime = 60_000;
 /// Period at which a driver calls [`Client::add_sample`] for each node.

@@ -7,11 +7,6 @@ use surge_node::get_time;
 
 use crate::record::{RunTime, convert_to_run_time};
 
-/// Returns the whole seconds since the Unix epoch.
-pub fn get_unix_time_s() -> u64 {
-    get_time().duration_since(Timestamp(0)).as_secs()
-}
-
 /// Measures time from the start of slot 0.
 #[derive(Clone, Copy, Debug)]
 pub struct RunClock {

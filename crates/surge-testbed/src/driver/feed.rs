@@ -5,9 +5,10 @@ use std::{pin::pin, sync::mpsc::Sender};
 use anyhow::Result;
 use futures_util::TryStreamExt;
 use surge_api::types::PendingEvent;
+use surge_client::NodeApi;
 use surge_ledger::Address;
 
-use super::{NodeApi, generator::Feedback, observer::RECONNECT_INTERVAL};
+use super::{generator::Feedback, observer::RECONNECT_INTERVAL};
 use crate::workload::MarketEvent;
 
 /// Passes the events about `addresses` to the generator, and reconnects whenever the stream ends.

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use itertools::Itertools;
 use prometheus_parse::{Sample, Scrape, Value};
+use surge_client::NodeApi;
 
-use super::NodeApi;
 use crate::{
     metric_series::MetricValues,
     record::{Counter, CounterSample, RunTime},

@@ -2,13 +2,13 @@
 //!
 //! The load is open loop: every request is a task of its own, so a slow node delays no other row.
 
-mod api;
 mod clock;
 mod cpu;
 mod feed;
 mod generator;
 mod metrics;
 mod observer;
+mod requests;
 
 use std::{
     collections::{BTreeMap, HashSet, VecDeque},
@@ -18,6 +18,7 @@ use std::{
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use itertools::Itertools;
+use surge_client::NodeApi;
 use surge_consensus::BlockHash;
 use tokio::{
     sync::mpsc,
@@ -31,8 +32,7 @@ use crate::{
     record::{Answer, CounterSample, EbEvent, NodeEvent, NodeEventKind, ReportedStatus, RunTime},
     workload::LoadItem,
 };
-pub use api::{NodeApi, UnknownOrder, UnknownOutcome};
-pub use clock::{RunClock, get_unix_time_s};
+pub use clock::RunClock;
 pub use cpu::CpuMonitor;
 use generator::Feedback;
 pub use generator::LoadSource;
@@ -248,7 +248,8 @@ impl HttpDriver {
             self.clock,
         );
         async move {
-            let statuses = api.get_statuses(&query.ids).await?;
+            let reports = api.get_statuses(&query.ids).await?;
+            let statuses = Vec::from_iter(reports.iter().map(|report| (&report.status).into()));
             Ok(sender
                 .send(Input::Statuses(clock.now(), query, statuses))
                 .await?)
@@ -298,7 +299,7 @@ impl HttpDriver {
             let (api, sender) = (self.apis[request.node].clone(), self.sender.clone());
             tokio::spawn(async move {
                 request.sent_ms = clock.now();
-                let answers = api.submit_transactions(&request.transactions).await;
+                let answers = requests::submit_transactions(&api, &request.transactions).await;
                 sender
                     .send(Input::Answers(clock.now(), request, answers))
                     .await
@@ -320,7 +321,7 @@ impl HttpDriver {
         if !self.client.is_prepared() && self.reported_blocks.insert(hash) {
             let (api, sender) = (self.apis[node].clone(), self.sender.clone());
             tokio::spawn(async move {
-                let contents = api.get_block_contents(hash).await?;
+                let contents = requests::get_block_contents(&api, hash).await?;
                 anyhow::Ok(sender.send(Input::BlockContents(hash, contents)).await?)
             });
         }
@@ -351,7 +352,7 @@ impl HttpDriver {
                 sender
                     .send(Input::BlockContents(
                         hash,
-                        api.get_block_contents(hash).await?,
+                        requests::get_block_contents(&api, hash).await?,
                     ))
                     .await?;
             }

@@ -5,9 +5,10 @@ use std::{pin::pin, time::Duration};
 use anyhow::Result;
 use futures_util::TryStreamExt;
 use surge_api::types::{ActivityReport, ChainEvent};
+use surge_client::NodeApi;
 use tokio::{sync::mpsc, time::sleep};
 
-use super::{Input, NodeApi, RunClock, metrics};
+use super::{Input, RunClock, metrics};
 use crate::{
     client::{METRICS_INTERVAL, SAMPLE_INTERVAL},
     network::LOAD_START_MS,

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
+use surge_client::NodeApi;
 use surge_crypto::Hash32;
 use tokio::task::spawn_blocking;
 
@@ -14,7 +15,7 @@ use super::{
 };
 use crate::{
     client::{Client, Progress},
-    driver::{HttpDriver, LoadSource, NodeApi, RunClock},
+    driver::{HttpDriver, LoadSource, RunClock},
     process::{self, Endpoint},
     record::{NodeEvent, NodeEventKind, RunTime},
 };

@@ -26,7 +26,7 @@ pub(super) struct FaultSchedule {
 
 impl FaultSchedule {
     pub fn write(&self, directory: &Path) -> Result<()> {
-        process::write_json(&directory.join(SCHEDULE_FILE), self)
+        surge_client::write_json(&directory.join(SCHEDULE_FILE), self)
     }
 
     fn read(directory: &Path) -> Result<Self> {

@@ -4,9 +4,10 @@ use std::{fs::File, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use surge_client::replace_file;
 use surge_crypto::Hash32;
 
-use crate::{client::StoredHistory, process::replace_file, record::RunTime};
+use crate::{client::StoredHistory, record::RunTime};
 
 const FORMAT_VERSION: u32 = 5;
 

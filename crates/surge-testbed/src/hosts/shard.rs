@@ -4,12 +4,12 @@ use std::{fs, path::Path};
 
 use anyhow::Result;
 use itertools::Itertools;
+use surge_client::replace_file;
 use surge_consensus::ChainConfig;
 
 use crate::{
     client::iter_failover_order,
     network::get_load_start,
-    process::replace_file,
     workload::{LoadItem, Workload},
 };
 

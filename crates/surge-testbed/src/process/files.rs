@@ -2,7 +2,6 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     sync::Arc,
@@ -12,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use surge_api::ApiConfig;
+use surge_client::{replace_file, write_json};
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
 use surge_node::{
     DelayGroup, GatewayPoolConfig, GatewayPoolMember, LinkEmulation, NodeConfig, PeerConfig,
@@ -283,22 +283,6 @@ pub fn get_listen_address(public_address: SocketAddr) -> SocketAddr {
         true => public_address,
         false => (Ipv4Addr::UNSPECIFIED, public_address.port()).into(),
     }
-}
-
-/// Replaces the file at `path` atomically and durably.
-pub fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
-    let temporary_path = path.with_added_extension("tmp");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    fs::rename(&temporary_path, path)?;
-    Ok(File::open(path.with_file_name("."))?.sync_all()?)
-}
-
-/// Replaces the file at `path` with `value`, atomically and durably.
-pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    replace_file(path, &serde_json::to_vec_pretty(value)?)
-        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Like [`write_json`], but does not wait for the disk, so a power loss can leave an empty file.

@@ -14,8 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 pub use child::{NodeProcess, exit_with_parent, log_exits, stop_nodes};
 pub use faults::FaultInjector;
 pub use files::{
-    Endpoint, NetworkLayout, NodeFiles, get_listen_address, lock_directory, replace_file,
-    write_json, write_transient_json,
+    Endpoint, NetworkLayout, NodeFiles, get_listen_address, lock_directory, write_transient_json,
 };
 pub use ports::allocate_loopback_endpoints;
 pub(crate) use ports::probe_port;

@@ -6,6 +6,7 @@ use std::{
 };
 
 use surge_api::cursor::{Cursor, CursorSource, CursorStep};
+use surge_client::REQUEST_TIMEOUT;
 use surge_consensus::{AppliedBlock, BlockHash, Timestamp};
 use surge_core::{ChainView, Expiry, Readiness, Store, SubmissionId, TransactionLocation};
 use surge_ledger::TransactionId;
@@ -19,7 +20,7 @@ use super::{
     world::World,
 };
 use crate::{
-    client::{BlockContents, Client, REQUEST_TIMEOUT, SubmitRequest},
+    client::{BlockContents, Client, SubmitRequest},
     record::{Answer, BlockPoint, NodeEvent, NodeEventKind, Position, ReportedStatus},
 };
 

@@ -4,12 +4,12 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use surge_client::NodeApi;
 use surge_crypto::ed25519;
 use surge_ledger::{
     Address, GenesisOutput, LedgerParameters, TEST_NETWORK_ID, TransactionBuilder, TransactionId,
     Value,
 };
-use surge_testbed::driver::NodeApi;
 
 const INTERVAL: Duration = Duration::from_millis(25);
 const TRANSACTION_BYTES: usize = 4_000;

@@ -14,9 +14,9 @@ use load::Load;
 use network::{NODE_NAMES, Network};
 
 use crate::support::wait_until;
+use surge_client::NodeApi;
 use surge_consensus::{Genesis, LaneTiming};
 use surge_ledger::TransactionId;
-use surge_testbed::driver::NodeApi;
 
 const POOL_STAKE: u64 = 1_000_000_000_000;
 const POOL_DEPOSIT: u64 = 500_000_000;
@@ -56,7 +56,7 @@ fn start_network() -> Network {
     let path = network.get_path("genesis.json");
     let mut genesis = surge_node::read_json(&path).unwrap();
     shorten_periods(&mut genesis);
-    surge_testbed::process::write_json(&path, &genesis).unwrap();
+    surge_client::write_json(&path, &genesis).unwrap();
     ["first", "second", "relay"]
         .into_iter()
         .for_each(|name| network.add_node(name));

@@ -1,7 +1,7 @@
 //! Pools move a running chain to a minimum gap, with the command of `CHANGELOG.md`.
 
 use surge_api::types::TimingReport;
-use surge_testbed::driver::NodeApi;
+use surge_client::NodeApi;
 
 use super::{FAUCET, get_epoch, start_network, wait_for_confirmation};
 use crate::support::wait_until;

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use surge_client::REQUEST_TIMEOUT;
 use surge_ledger::ProtocolVersion;
 
 use super::{EVENT_DELAY_MS, History, stops_process, timeline::Period};
 use crate::{
     checker::findings::{Findings, Promise},
-    client::REQUEST_TIMEOUT,
     record::{
         Answer, Mode, Position, ReportedStatus, RowRecord, RunTime, Submission, convert_to_run_time,
     },

@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use surge_api::types::{TransactionReport, TransactionStatus};
+use surge_client::{NodeApi, REQUEST_TIMEOUT, UnknownOutcome};
 use surge_ledger::TransactionId;
-use surge_testbed::client::REQUEST_TIMEOUT;
-use surge_testbed::driver::{NodeApi, UnknownOutcome};
 use tokio::time::Instant;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

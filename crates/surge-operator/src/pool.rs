@@ -5,13 +5,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use surge_api::types::{Pool, TimingReport};
+use surge_client::key_file::KeyRole;
 use surge_consensus::{Parameters, TIMING_PREFIX};
 use surge_ledger::{
     Coin, Credential, Epoch, Margin, ParameterProposal, PoolParameters, PoolUpdate,
     ProtocolVersion, RewardAddress, Slot, StakeAction, TransactionBuilder,
 };
 use surge_node::PUBLIC_FILE_MODE;
-use surge_testbed::key_file::KeyRole;
 
 use super::kes::{KesOptions, get_current_period};
 use super::parse_assignment;

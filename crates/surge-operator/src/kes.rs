@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use surge_client::key_file::KeyRole;
 use surge_consensus::{Genesis, OperationalCertificate, PoolKeys};
 use surge_crypto::{ed25519, kes};
 use surge_node::{PRIVATE_FILE_MODE, get_time, read_json};
-use surge_testbed::driver::get_unix_time_s;
-use surge_testbed::key_file::KeyRole;
+use surge_runtime::clock::get_unix_time_s;
 
 use super::pool_files::{NODE_KEYS_FILE, PoolDirectory, PoolSecrets, check_absent, create_json};
 

@@ -10,6 +10,8 @@ mod listing;
 mod pool;
 mod pool_files;
 mod query;
+mod restart;
+mod restore;
 mod schedule;
 mod setup;
 mod stake;
@@ -17,14 +19,13 @@ mod transaction;
 mod verify;
 mod wallet;
 
-pub(super) use pool_files::create_json;
-
 use std::fmt::Display;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow};
+use surge_client::block_on;
 
-use super::block_on;
+pub use self::{restart::RestartCommand, restore::RestoreCommand};
 
 #[derive(clap::Subcommand)]
 pub enum OperatorCommand {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
+use surge_client::{NodeApi, UnknownOutcome};
 use surge_ledger::{Address, PoolId, RewardAddress, TransactionId};
-use surge_testbed::driver::{NodeApi, UnknownOutcome};
 
 use super::connection::{NodeOptions, TargetStatus, report_problems, wait_for_status};
 use super::listing::list_chain_outputs;

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::fs::{Mode, OFlags};
+use surge_client::key_file::{KeyRole, read_signing_key, write_signing_key};
 use surge_crypto::ed25519;
 use surge_ledger::{Address, Credential, RewardAddress, TEST_NETWORK_ID};
-use surge_testbed::key_file::{KeyRole, read_signing_key, write_signing_key};
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);

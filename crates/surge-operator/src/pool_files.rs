@@ -5,14 +5,16 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use surge_api::types::Pool;
+use surge_client::{
+    key_file::{KeyRole, read_signing_key, write_signing_key},
+    write_json,
+};
 use surge_consensus::{NodeKeys, PoolKeys};
 use surge_crypto::{Hash28, Hash32, bls, ed25519, vrf};
 use surge_ledger::{Coin, GenesisPool, PoolId, PoolKeyRegistration, PoolUpdate, StakeAction};
 use surge_node::{
     PRIVATE_FILE_MODE, archive_voting_keys, create_file, read_json, read_keys, update_keys,
 };
-use surge_testbed::key_file::{KeyRole, read_signing_key, write_signing_key};
-use surge_testbed::process::write_json;
 
 use super::kes::CertifiedKesKey;
 

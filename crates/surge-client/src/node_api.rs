@@ -15,17 +15,14 @@ use reqwest::{
 };
 use serde::de::DeserializeOwned;
 use surge_api::types::{
-    Block, ChainEvent, HexBytes, NodeStatus, PendingEvent, StatusBatchRequest, SubmitBatchRequest,
+    ChainEvent, HexBytes, NodeStatus, PendingEvent, StatusBatchRequest, SubmitBatchRequest,
     SubmitOutcome, TransactionReport, UNKNOWN_ORDER_HEADER,
 };
 use surge_consensus::BlockHash;
 use surge_ledger::{Address, TransactionId};
 
-use crate::{
-    client::{BlockContents, REQUEST_TIMEOUT},
-    record::{Answer, ReportedStatus},
-};
-
+/// Timeout of a connection attempt, a submission and a query of the node's status.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Timeout of requests for whole blocks and status batches.
 const BULK_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -172,51 +169,20 @@ impl NodeApi {
         Ok((response.json().await?, block))
     }
 
-    pub(super) async fn get_block_contents(&self, hash: BlockHash) -> Result<BlockContents> {
-        let block: Block = self.get_json(&format!("/v1/blocks/{hash}")).await?;
-        Ok(BlockContents {
-            height: block.height,
-            eb_count: block.endorser_blocks.len(),
-            eb_transaction_count: block
-                .endorser_blocks
-                .iter()
-                .map(|eb| eb.transaction_count as usize)
-                .sum(),
-            transaction_ids: self
-                .get_json(&format!("/v1/blocks/{hash}/transactions"))
-                .await?,
-        })
-    }
-
     /// Returns the status of each of `ids`.
-    pub async fn get_statuses(&self, ids: &[TransactionId]) -> Result<Vec<ReportedStatus>> {
+    pub async fn get_statuses(&self, ids: &[TransactionId]) -> Result<Vec<TransactionReport>> {
         let request = self
             .create_post("/v1/transactions/status")
             .json(&StatusBatchRequest { ids: ids.to_vec() });
-        let reports: Vec<TransactionReport> = self.send_request(request).await?.json().await?;
-        Ok(reports
-            .iter()
-            .map(|report| (&report.status).into())
-            .collect())
+        Ok(self.send_request(request).await?.json().await?)
     }
 
-    /// Submits `transactions` in order, and returns one answer for each.
-    pub async fn submit_transactions(&self, transactions: &[Bytes]) -> Vec<Answer> {
-        let status_codes = match transactions {
-            [transaction] => self
-                .post_transaction(transaction.clone())
-                .await
-                .map(|code| vec![code]),
+    /// Submits `transactions` in order and only once, and returns the HTTP status code of each.
+    pub async fn submit_transactions(&self, transactions: &[Bytes]) -> Result<Vec<u16>> {
+        match transactions {
+            [transaction] => Ok(vec![self.post_transaction(transaction.clone()).await?]),
             _ => self.post_batch(transactions).await,
-        };
-        let answers = status_codes
-            .unwrap_or_default()
-            .into_iter()
-            .map(Answer::from_status_code);
-        answers
-            .chain(std::iter::repeat(Answer::NoResponse))
-            .take(transactions.len())
-            .collect()
+        }
     }
 
     async fn post_transaction(&self, transaction: Bytes) -> Result<u16> {

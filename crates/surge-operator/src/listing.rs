@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result};
 use surge_api::types::{REFERENCE_ORDER_PREFIX, UnspentOutput};
+use surge_client::{NodeApi, UnknownOrder};
 use surge_consensus::BlockHash;
-use surge_testbed::driver::{NodeApi, UnknownOrder};
 
 const PAGE_SIZE: usize = 1_000;
 /// Bounds the repetitions of a listing that a change of the chain has invalidated.

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use surge_api::types::NodeStatus;
+use surge_client::NodeApi;
 use surge_consensus::Parameters;
 use surge_crypto::ed25519;
 use surge_ledger::{
     Address, AssetId, Coin, LedgerParameters, Metadatum, Output, Slot, TransactionBuilder, Value,
     compute_transaction_id,
 };
-use surge_testbed::driver::NodeApi;
 
 use super::built_files::find_built_files;
 use super::connection::{

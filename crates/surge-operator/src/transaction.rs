@@ -6,13 +6,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use surge_client::{key_file::KeyRole, write_json};
 use surge_crypto::ed25519;
 use surge_ledger::{
     BuiltTransaction, Coin, Credential, StakeAction, VerifiedTransaction, verify_transaction,
 };
 use surge_node::read_json;
-use surge_testbed::key_file::KeyRole;
-use surge_testbed::process::write_json;
 
 use super::effects::print_effects;
 use super::pool_files::PoolDirectory;

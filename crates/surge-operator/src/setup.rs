@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use surge_api::ApiConfig;
+use surge_client::write_json;
 use surge_consensus::{ChainRule, Genesis, NodeKeys};
 use surge_crypto::ed25519;
 use surge_ledger::{Address, Coin, GenesisOutput, LedgerGenesis, Value};
@@ -12,8 +13,7 @@ use surge_node::{
     NodeConfig, PRIVATE_FILE_MODE, PUBLIC_FILE_MODE, PeerConfig, check_setup, create_file,
     read_keys,
 };
-use surge_testbed::driver::get_unix_time_s;
-use surge_testbed::process::write_json;
+use surge_runtime::clock::get_unix_time_s;
 
 use super::kes::KesOptions;
 use super::key::NetworkOption;

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
+use surge_client::{NodeApi, UnknownOutcome, write_json};
 use surge_consensus::Genesis;
 use surge_ledger::TransactionId;
 use surge_node::read_json;
-use surge_testbed::driver::{NodeApi, UnknownOutcome};
-use surge_testbed::process::write_json;
 use surge_verifier::{Confirmation, ProofDocument, TrustAnchor};
 use tokio::time::Instant;
 
@@ -120,8 +119,8 @@ pub async fn wait_for_proof(
     let start_time = Instant::now();
     loop {
         let request = api.get_json::<ProofDocument>(&path);
-        let limit = (timeout.saturating_sub(start_time.elapsed()))
-            .max(surge_testbed::client::REQUEST_TIMEOUT);
+        let limit =
+            (timeout.saturating_sub(start_time.elapsed())).max(surge_client::REQUEST_TIMEOUT);
         let error = match tokio::time::timeout(limit, request).await {
             Ok(Ok(ProofDocument { cbor, .. })) => {
                 let document = ProofDocument {

@@ -11,7 +11,7 @@ use surge_core::EraError;
 use surge_crypto::bls;
 use surge_node::{PUBLIC_FILE_MODE, get_time, read_json, read_keys};
 
-use super::operator::create_json;
+use crate::pool_files::create_json;
 use files::{RestartFile, SignatureFile};
 use stopped_node::StoppedNode;
 
