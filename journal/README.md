@@ -57,6 +57,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [conflict-rules](conflict-rules.md) | The first contest for an output is decided by fee, after a short wait. | Current |
 | [congestion-control](congestion-control.md) | One congestion controller replaces the five modes of the release window. | Superseded by [admission](admission.md) |
 | [mempool](mempool.md) | Each node releases bundles within a window that producers' selections acknowledge. | The window is superseded by [admission](admission.md) |
+| [mempool-crate](mempool-crate.md) | The mempool is a crate behind the trait `Host`, and validates on one pending state. Its four rules of precedence stay distinct. | Current |
 | [recovery-and-price](recovery-and-price.md) | Release follows the lag of certificates, an outage is an explicit state, and prices follow from committed blocks. | Current |
 | [saturation](saturation.md) | A node refuses a load that exceeds the byte budget, although no link is congested. | Superseded by [congestion-control](congestion-control.md) |
 | [sealing](sealing.md) | A bundle waits for a denial of its claim only after a recent denial, and a transaction goes to the peer that seals next. | Current |

@@ -10,7 +10,7 @@
 //! No single order replaces them. A replacement frees a transaction that no other node has, so it
 //! must pay for the repeated work. A contest has two transactions that the network has already carried.
 //! A reservation keeps a late rival from reaching a contest at all. A reader is no rival, because both
-//! transactions can land. `journal/mempool-crate.md` has an example for each pair.
+//! transactions can land. `journal/mempool-crate.md` has an example.
 
 mod contests;
 mod readers;
