@@ -160,8 +160,11 @@ pub fn verify_batch<'a>(
         .into_iter()
         .map(|(key, signature)| Ok((key.0, signature.to_group_element()?)))
         .collect::<Result<_, CryptoError>>()?;
-    if keys.is_empty() {
-        return Ok(());
+    match (&keys[..], &signatures[..]) {
+        ([], _) => return Ok(()),
+        // Most relayed votes arrive alone, and nothing can cancel a single signature.
+        ([key], [signature]) => return check_pairing(key, SIGNATURE_DOMAIN, message, signature),
+        _ => {}
     }
     let coefficients: Vec<u8> = keys
         .iter()

@@ -134,6 +134,8 @@ fn bls_batch_rejects_invalid_signatures_with_a_valid_sum() {
     let keys = secret_keys.each_ref().map(bls::SecretKey::public_key);
     let mut signatures = secret_keys.map(|key| key.sign(MESSAGE));
     assert!(bls::verify_batch(MESSAGE, keys.iter().zip(&signatures)).is_ok());
+    assert!(bls::verify_batch(MESSAGE, [(&keys[0], &signatures[0])]).is_ok());
+    assert!(bls::verify_batch(MESSAGE, [(&keys[0], &signatures[1])]).is_err());
     signatures.swap(0, 1);
     assert!(bls::verify_batch(MESSAGE, keys.iter().zip(&signatures)).is_err());
 }
