@@ -1,10 +1,11 @@
 //! An incremental hash of a multiset (LtHash with 1,024 lanes of 16 bits, on BLAKE3).
 
+mod expansion;
+
 use crate::{CryptoError, Hash32, codec, impl_byte_formats};
 
 const LANE_COUNT: usize = 1024;
 const STATE_BYTES: usize = 2 * LANE_COUNT;
-const ELEMENT_KEY: &[u8; 32] = b"surge/lattice-hash/element/v1\0\0\0";
 
 /// The hash of a multiset of byte strings, independent of the order of updates. The default is
 /// the hash of the empty set.
@@ -44,10 +45,7 @@ impl LatticeHash {
 
     fn from_element(element: &[u8]) -> Self {
         let mut bytes = [0; STATE_BYTES];
-        blake3::Hasher::new_keyed(ELEMENT_KEY)
-            .update(element)
-            .finalize_xof()
-            .fill(&mut bytes);
+        expansion::expand_element(element, &mut bytes);
         Self::from_bytes(&bytes)
     }
 
