@@ -110,12 +110,8 @@ impl StagedTable {
 }
 
 impl OutputTable for StagedTable {
-    fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        Some(self.find_output(reference)?.1)
-    }
-
-    fn get_position(&self, reference: &OutputReference) -> Option<Position> {
-        Some(self.find_output(reference)?.0)
+    fn get_output(&self, reference: &OutputReference) -> Option<(Position, Output)> {
+        self.find_output(reference)
     }
 
     fn iter_outputs(

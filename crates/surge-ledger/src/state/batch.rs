@@ -7,6 +7,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use surge_crypto::LatticeHash;
 
+use super::flat::FoundOutput;
 use super::shared_view::SharedView;
 use super::{CreatedOutput, LedgerDiff, LedgerState};
 use crate::rules::{self, ResolvedTransaction};
@@ -41,7 +42,7 @@ pub struct LedgerBatch {
     state: LedgerState,
     pub(super) view: Arc<SharedView>,
     /// Results of lookups in `view`, which never changes.
-    pub(super) prefetched_outputs: HashMap<OutputReference, Option<Output>>,
+    pub(super) prefetched_outputs: HashMap<OutputReference, Option<FoundOutput>>,
     /// How many of those were looked up ahead, and no group has reached yet.
     pub(super) remaining_window_length: usize,
     diff: LedgerDiff,
@@ -121,6 +122,9 @@ impl LedgerBatch {
             self.diff.has_stake_actions = true;
         }
         self.diff.push(transaction.into(), spent);
+        (self.diff).record_final_positions(|input| {
+            self.prefetched_outputs.get(input)?.as_ref()?.final_position
+        });
         let consumed_work = self.consumed_work().saturating_sub(previous_work);
         self.diff.consumed_work = self.diff.consumed_work.saturating_add(consumed_work);
         self.applied_work = self.applied_work.saturating_add(work);
@@ -195,8 +199,10 @@ impl LedgerBatch {
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
         match self.diff.get_effect(reference) {
             Some(effect) => effect.map(CreatedOutput::to_output),
-            None => (self.prefetched_outputs.get(reference).cloned())
-                .unwrap_or_else(|| self.view.get_output(reference)),
+            None => match self.prefetched_outputs.get(reference) {
+                Some(found) => found.as_ref().map(|found| found.output.clone()),
+                None => self.view.get_output(reference),
+            },
         }
     }
 

@@ -1,6 +1,7 @@
 //! The change that a sequence of transactions makes to the UTxO set.
 
 use std::collections::BTreeMap;
+use std::iter;
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -50,6 +51,9 @@ pub struct LedgerDiff {
     /// Parallel to `inputs`, until [`Self::seal`] has hashed and dropped them.
     #[cbor(skip)]
     spent_outputs: Vec<Output>,
+    /// Parallel to `inputs`, or empty: the positions that validation has read from confirmed blocks.
+    #[cbor(skip)]
+    final_positions: Vec<Option<Position>>,
     /// Reference inputs that the diff did not create.
     #[n(5)]
     reads: IndexedSet<OutputReference>,
@@ -279,6 +283,23 @@ impl LedgerDiff {
         self.output_ends.push(self.outputs.len() as u32);
     }
 
+    /// Records `get_position` of each input that was pushed since the last call.
+    pub(super) fn record_final_positions(
+        &mut self,
+        get_position: impl Fn(&OutputReference) -> Option<Position>,
+    ) {
+        let inputs = self.inputs.iter().skip(self.final_positions.len());
+        self.final_positions.extend(inputs.map(get_position));
+    }
+
+    /// Iterates over [`Self::inputs`], each with its position if that is recorded.
+    pub(super) fn iter_positioned_inputs(
+        &self,
+    ) -> impl Iterator<Item = (&OutputReference, Option<Position>)> {
+        let positions = self.final_positions.iter().copied();
+        self.inputs.iter().zip(positions.chain(iter::repeat(None)))
+    }
+
     /// Computes the totals of the net change and releases spare capacity.
     pub(super) fn seal(&mut self) {
         let transaction_count = self.transaction_ids.len();
@@ -294,6 +315,7 @@ impl LedgerDiff {
         self.outputs.compress();
         release_capacity(&mut self.output_ends);
         release_capacity(&mut self.spender_indexes);
+        release_capacity(&mut self.final_positions);
     }
 
     /// Returns what the transactions at `indexes` contribute to the net change.

@@ -11,7 +11,7 @@ use surge_crypto::Hash32;
 use super::OutputTable;
 use super::diff::{LayerUpdate, OutputTotals};
 use super::output_map::OutputMap;
-use super::position::{Position, split_value};
+use super::position::{Position, get_height, split_value};
 use super::prefetch::prefetch_output;
 use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, TransactionId};
 
@@ -19,6 +19,23 @@ use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, Transactio
 const TOMBSTONE: EncodedOutput = EncodedOutput(&[]);
 /// Outputs that an owning iterator reads at once.
 const ITERATION_STEP_COUNT: usize = 4_096;
+
+/// The result of a lookup.
+#[derive(Clone)]
+pub(super) struct FoundOutput {
+    pub output: Output,
+    /// Present if a confirmed block created the output, so that it has this position on every branch.
+    pub final_position: Option<Position>,
+}
+
+impl From<Output> for FoundOutput {
+    fn from(output: Output) -> Self {
+        Self {
+            output,
+            final_position: None,
+        }
+    }
+}
 
 /// Clones share structure.
 #[derive(Clone, Default)]
@@ -39,14 +56,15 @@ impl FlatUtxo {
     }
 
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        self.resolve_entry(reference, self.map.get(reference))
+        let found = self.resolve_entry(reference, self.map.get(reference))?;
+        Some(found.output)
     }
 
     /// Returns [`Self::get_output`] for each of `references`, with overlapping cache misses.
     pub fn get_outputs<'a>(
         &self,
         references: impl Iterator<Item = &'a OutputReference> + Clone,
-    ) -> impl Iterator<Item = Option<Output>> {
+    ) -> impl Iterator<Item = Option<FoundOutput>> {
         let entries = self.map.get_many(references.clone());
         entries.iter().flatten().copied().for_each(prefetch_output);
         iter::zip(references, entries)
@@ -58,19 +76,24 @@ impl FlatUtxo {
         &self,
         reference: &OutputReference,
         entry: Option<EncodedOutput>,
-    ) -> Option<Output> {
-        match entry {
-            Some(value) => {
-                (value.0 != TOMBSTONE.0).then(|| Output::from_stored_bytes(split_value(value.0).1))
-            }
-            None => self.table.as_ref()?.get_output(reference),
+    ) -> Option<FoundOutput> {
+        if let Some(value) = entry {
+            return (value.0 != TOMBSTONE.0)
+                .then(|| Output::from_stored_bytes(split_value(value.0).1).into());
         }
+        let table = self.table.as_ref()?;
+        let (position, output) = table.get_output(reference)?;
+        let is_final = !(table.get_unpositioned_heights()).contains(&get_height(position));
+        Some(FoundOutput {
+            output,
+            final_position: is_final.then_some(position),
+        })
     }
 
     pub fn get_position(&self, reference: &OutputReference) -> Option<Position> {
         match self.map.get(reference) {
             Some(value) => value.0.first_chunk().copied(),
-            None => self.table.as_ref()?.get_position(reference),
+            None => Some(self.table.as_ref()?.get_output(reference)?.0),
         }
     }
 

@@ -3,10 +3,9 @@
 //! An endorser block is validated before any block commits it, so its diff cannot hash the positions
 //! of its outputs. They have a hash of their own, which a block updates after its last diff.
 
-use std::iter;
 use std::sync::Arc;
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::LatticeHash;
 
@@ -112,11 +111,12 @@ impl LedgerState {
         let hash = Arc::make_mut(
             (self.position_hash).get_or_insert_with(|| Arc::new(PositionHash::new(height))),
         );
-        let mut spent = HashSet::from_iter(diffs.clone().flat_map(|diff| diff.inputs()));
+        let mut spent =
+            HashMap::from_iter(diffs.clone().flat_map(|diff| diff.iter_positioned_inputs()));
         let (mut created, mut first_position) = (Vec::new(), get_position(height, 0));
         for diff in diffs {
             for (index, reference, _) in diff.iter_outputs() {
-                if !spent.remove(&reference) {
+                if spent.remove(&reference).is_none() {
                     created.push((reference, advance_position(first_position, index)));
                 }
             }
@@ -131,11 +131,14 @@ impl LedgerState {
             vec![part.hash]
         });
         // The hash does not depend on the order of its updates.
-        let spent = Vec::from_iter(spent.into_iter().copied());
-        let removals = parallel::map_slices(&spent, MIN_LOOKUPS_PER_THREAD, |references| {
+        let spent = Vec::from_iter(spent);
+        let removals = parallel::map_slices(&spent, MIN_LOOKUPS_PER_THREAD, |inputs| {
             let mut part = PositionHash::new(start_height);
-            for (reference, position) in iter::zip(references, view.get_positions(references)) {
-                if let Some(position) = position {
+            let unknown = inputs.iter().filter(|(_, position)| position.is_none());
+            let references = Vec::from_iter(unknown.map(|(reference, _)| **reference));
+            let mut found_positions = view.get_positions(&references).into_iter();
+            for (reference, position) in inputs {
+                if let Some(position) = position.or_else(|| found_positions.next()?) {
                     part.remove(reference, position);
                 }
             }

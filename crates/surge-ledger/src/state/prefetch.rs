@@ -43,7 +43,7 @@ impl LedgerBatch {
             let spent = (transaction.inputs().iter())
                 .map_while(|input| self.prefetched_outputs.get(input)?.as_ref());
             let previous_count = outputs.len();
-            outputs.extend(spent.map(EncodedOutput::from));
+            outputs.extend(spent.map(|found| EncodedOutput::from(&found.output)));
             // The check of a transaction in conflict ends before it reads anything else.
             if outputs.len().saturating_sub(previous_count) == transaction.inputs().len() {
                 black_box(transaction.signers().first().copied());

@@ -65,6 +65,7 @@ impl LedgerState {
         if cached.len() >= MAX_CACHED_OUTPUT_COUNT {
             cached.clear();
         }
+        let outputs = outputs.into_iter().map(|found| Some(found?.output));
         cached.extend(iter::zip(references.iter().copied(), outputs));
     }
 }

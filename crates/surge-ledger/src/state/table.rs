@@ -7,12 +7,14 @@ use super::flat::FlatUtxo;
 use super::{LedgerState, OutputKey, Position, get_height};
 use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, TransactionId};
 
-/// An immutable UTxO set. Outputs are their CBOR, exactly as it was stored.
+/// The immutable UTxO set of a confirmed block. Outputs are their CBOR, exactly as it was stored.
 ///
 /// An implementation that cannot read its data must panic. `None` is the verdict "spent" on a
 /// transaction or a block, so it must never stand for a failure.
 pub trait OutputTable: Send + Sync {
-    fn get_output(&self, reference: &OutputReference) -> Option<Output>;
+    /// Returns an output with its position. For an output of the blocks at
+    /// [`Self::get_unpositioned_heights`], that may be any position in those blocks.
+    fn get_output(&self, reference: &OutputReference) -> Option<(Position, Output)>;
 
     /// Iterates in ascending order over the outputs from `start` to the last one of `last_id`. A value
     /// is the position of an output, and then its CBOR.
@@ -33,10 +35,6 @@ pub trait OutputTable: Send + Sync {
 
     /// Returns the heights of the blocks among whose outputs the chain order is not known yet.
     fn get_unpositioned_heights(&self) -> Range<u64>;
-
-    /// Returns the position of an output. For one of the blocks at [`Self::get_unpositioned_heights`],
-    /// it may be any position in those blocks.
-    fn get_position(&self, reference: &OutputReference) -> Option<Position>;
 
     /// Returns whether [`Self::iter_references`] avoids reading every output. A store builds the
     /// index for that after its first query.
@@ -69,8 +67,8 @@ impl LedgerState {
     ) -> bool {
         !unordered_heights.is_empty()
             && (self.utxo.get_view().base.table)
-                .and_then(|table| table.get_position(reference))
-                .is_some_and(|position| unordered_heights.contains(&get_height(position)))
+                .and_then(|table| table.get_output(reference))
+                .is_some_and(|(position, _)| unordered_heights.contains(&get_height(position)))
     }
 
     /// Makes this state and its descendants read from `table`, which must hold exactly this state's

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::diff::LayerUpdate;
 use super::filter::FilterKey;
-use super::flat::FlatUtxo;
+use super::flat::{FlatUtxo, FoundOutput};
 use super::output_map::sort_updates;
 use super::position::{Position, advance_position};
 use super::shared_view::SharedView;
@@ -253,7 +253,7 @@ impl UtxoView {
         clippy::indexing_slicing,
         reason = "the indexes are those of layers and of references"
     )]
-    pub fn get_outputs(&self, references: &[OutputReference]) -> Vec<Option<Output>> {
+    pub fn get_outputs(&self, references: &[OutputReference]) -> Vec<Option<FoundOutput>> {
         let mut effects = vec![None; references.len()];
         for (layer_index, index) in self.probe_filters(references) {
             let diff = &self.diffs[layer_index];
@@ -264,7 +264,7 @@ impl UtxoView {
             .base
             .get_outputs(unaffected.map(|(reference, _)| reference));
         let get_output = |effect: Option<Option<_>>| match effect {
-            Some(effect) => effect.map(CreatedOutput::to_output),
+            Some(effect) => effect.map(|output| CreatedOutput::to_output(output).into()),
             None => base_outputs.next()?,
         };
         effects.iter().copied().map(get_output).collect()

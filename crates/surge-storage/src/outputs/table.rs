@@ -111,8 +111,8 @@ pub(super) fn expect_read<T>(corruption: &CorruptionFlag, result: Result<T>) -> 
 }
 
 impl OutputTable for Table {
-    fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        expect_read(&self.context.corruption, self.find_output(reference)).map(|(_, output)| output)
+    fn get_output(&self, reference: &OutputReference) -> Option<(Position, Output)> {
+        expect_read(&self.context.corruption, self.find_output(reference))
     }
 
     fn iter_outputs(
@@ -159,11 +159,6 @@ impl OutputTable for Table {
 
     fn get_unpositioned_heights(&self) -> Range<Height> {
         self.unpositioned_heights.clone()
-    }
-
-    fn get_position(&self, reference: &OutputReference) -> Option<Position> {
-        let stored = expect_read(&self.context.corruption, self.find_output(reference));
-        stored.map(|(position, _)| position)
     }
 
     fn has_index(&self) -> bool {

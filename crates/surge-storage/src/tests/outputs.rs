@@ -306,3 +306,35 @@ fn import_of_repeated_updates_spans_runs_and_yields_the_final_set() {
     ]);
     assert!(actual.len() >= 3_000 && actual == import_updates(&[(1_000..3_900, true)]));
 }
+
+#[test]
+fn positions_that_validation_read_from_the_table_give_the_hash_of_a_state_in_memory() {
+    let mut fixture = Fixture::new();
+    let parents = fixture.create_payments(0..6);
+    fixture.confirm_transactions(0, &parents[..4]);
+    let in_memory = {
+        let content = BlockContent {
+            transactions: parents[..4].to_vec(),
+            ..Default::default()
+        };
+        (fixture.network).extend_chain(&fixture.network.genesis_block, content)
+    };
+    fixture.wait_for_outputs();
+    let on_table = fixture.restart().confirmed;
+    assert_eq!(on_table.state_hash, in_memory.state_hash);
+
+    // The table has the outputs of four parents, a layer those of the fifth, and the EB creates the sixth.
+    let network = &fixture.network;
+    let children = parents.iter().map(|parent| network.create_child(parent));
+    let endorsed = Vec::from_iter([parents[5].clone()].into_iter().chain(children));
+    let [expected, actual] = [in_memory, on_table].map(|confirmed| {
+        let content = BlockContent {
+            transactions: parents[4..5].to_vec(),
+            ..Default::default()
+        };
+        let parent = network.extend_chain(&confirmed, content);
+        let data = network.create_endorser_block(parent.slot, &endorsed);
+        network.commit_endorser_block(&parent, &data, &[])[1].state_hash
+    });
+    assert_eq!(actual, expected);
+}
