@@ -110,6 +110,11 @@ impl Chain {
         self.required_history.progress_time
     }
 
+    /// Records that a finalized chain has `block` at the height of another, required one.
+    pub fn record_history_conflict(&mut self, block: ChainPoint) {
+        self.required_history.detect_conflict(block);
+    }
+
     /// Names a required block that no peer's chain contains, or that the confirmed chain excludes.
     pub fn find_history_problem(&self) -> Option<Problem> {
         let peer_height = self.iter_peer_tips().map(|(_, tip)| tip.height).max();

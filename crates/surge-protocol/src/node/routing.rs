@@ -204,6 +204,9 @@ impl Node {
             .handle_tick(effects, chain, finality, diffusion);
         finality.demand_proof(step.unproved_height);
         chain.set_replay_mode(effects, step.replay_mode);
+        if let Some(block) = step.conflicting_block {
+            chain.record_history_conflict(block);
+        }
         if let Some(import) = step.import {
             if let Some(certificate) = &import.certificate {
                 finality.handle_certificate(effects, chain.view(), certificate);

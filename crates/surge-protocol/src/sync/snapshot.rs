@@ -26,6 +26,8 @@ mod attempt;
 
 /// Replay pauses for this long to leave the link to the bodies and to the offers of a snapshot.
 const OFFER_WAIT: Duration = Duration::from_secs(4);
+const MIN_CONFLICT_BACKOFF: Duration = Duration::from_secs(30);
+const MAX_CONFLICT_BACKOFF: Duration = Duration::from_secs(600);
 /// The executed blocks from whose sizes the node estimates a replay beyond its headers.
 const SAMPLE_BLOCK_COUNT: usize = 16;
 /// Peers serve about this multiple of one allowance of headers.
@@ -38,6 +40,8 @@ pub(crate) struct SnapshotStep {
     pub unproved_height: Option<Height>,
     /// The blocks to confirm, once an attempt has succeeded.
     pub import: Option<Import>,
+    /// The block that the snapshot's chain has at the height of another, required one.
+    pub conflicting_block: Option<ChainPoint>,
 }
 
 #[derive(Debug)]
@@ -53,6 +57,9 @@ pub(crate) struct SnapshotSync {
     /// After a failed attempt, the node replays for at least as long as that attempt took.
     next_attempt_time: Timestamp,
     failure_time: Timestamp,
+    /// The minimum time from `failure_time` to the next attempt. It doubles with each conflict, which
+    /// recurs until the operator corrects a setting or another peer connects.
+    conflict_backoff: Duration,
     /// Doubles when an attempt times out, so that a peer that is slower than the link suffices.
     timeout_factor: u32,
     /// The demand that [`Self::poll_demand`] has not returned yet.
@@ -73,6 +80,7 @@ impl SnapshotSync {
             attempt: None,
             next_attempt_time: Timestamp::default(),
             failure_time: Timestamp::default(),
+            conflict_backoff: Duration::ZERO,
             timeout_factor: 1,
             new_demand: None,
             has_demand: false,
@@ -100,6 +108,10 @@ impl SnapshotSync {
             self.committees.handle_tick(effects, chain.view(), finality);
         }
         let result = self.continue_attempt(effects, chain, finality, diffusion);
+        let conflicting_block = match result {
+            Err(Failure::Conflict(block)) => Some(block),
+            _ => None,
+        };
         let import = result.unwrap_or_else(|failure| {
             self.abandon_attempt(effects, chain, diffusion, failure);
             None
@@ -119,6 +131,7 @@ impl SnapshotSync {
             replay_mode: self.select_replay_mode(effects.now, finality),
             unproved_height: self.attempt.as_ref().and_then(Attempt::get_unproved_height),
             import,
+            conflicting_block,
         }
     }
 
@@ -169,7 +182,17 @@ impl SnapshotSync {
         if attempt.linking.is_some() || matches!(failure, Failure::Invalid(_)) {
             self.committees.reset(&chain.view().confirmed);
         }
-        let (Failure::Invalid(reason) | Failure::Abandoned(reason)) = failure;
+        let backoff = mem::take(&mut self.conflict_backoff);
+        let reason = match failure {
+            Failure::Invalid(reason) | Failure::Abandoned(reason) => reason,
+            Failure::Conflict(ChainPoint { height, hash }) => {
+                self.conflict_backoff =
+                    (2 * backoff).clamp(MIN_CONFLICT_BACKOFF, MAX_CONFLICT_BACKOFF);
+                format!(
+                    "its chain has block {hash} at height {height}, where trusted_checkpoint, the signing record or the restart statement names another"
+                )
+            }
+        };
         warn!(
             height = attempt.target.height,
             reason, "abandoned a snapshot; replaying the chain"
@@ -255,6 +278,7 @@ impl SnapshotSync {
         // A stalled replay would not use the time after a failed attempt.
         let is_due = now >= self.next_attempt_time
             || has_stalled && now >= self.failure_time + stall_timeout;
+        let is_due = is_due && now >= self.failure_time + self.conflict_backoff;
         if !is_behind || !is_due || chain.is_restoring() && !has_stalled {
             return None;
         }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use surge_consensus::{testing::*, *};
 use surge_crypto::Hash32;
 
-use surge_core::{ChainPoint, ChainView, Record, Store};
+use surge_core::{ChainPoint, ChainView, HistorySource, Problem, Record, Store};
 use surge_protocol::{
     Message,
     diffusion::{DiffusionMessage, SnapshotMessage},
@@ -276,6 +276,36 @@ fn node_follows_no_chain_with_another_block_or_committee_than_its_trusted_checkp
             (fixture.harness.view.confirmed.height, fixture.count_bans()),
             (0, 0)
         );
+    }
+}
+
+#[test]
+fn trusted_checkpoint_that_a_snapshot_contradicts_is_reported_and_retried_with_a_backoff() {
+    for (height, has_committees) in [(7, true), (7, false), (8, true)] {
+        let mut fixture = Fixture::new(1..=4);
+        fixture.trust_block(7);
+        let settings = &mut fixture.harness.settings;
+        let trusted = settings.trusted_checkpoint.as_mut().unwrap();
+        trusted.height = height;
+        trusted.hash.0.0[0] ^= u8::from(height == 7);
+        settings.trusted_committees.take_if(|_| !has_committees);
+        fixture.start_node();
+        let (finalized, harness) = (fixture.get_finalized(), &mut fixture.harness);
+        let expected = Problem::HistoryConflict(HistorySource::TrustedCheckpoint, height);
+        for minute in 0..5 {
+            let end_time = harness.now + Duration::from_secs(60);
+            while harness.now < end_time {
+                harness.finalize_block(&finalized);
+                harness.run_rounds(1);
+            }
+            let problems = harness.readiness.problems();
+            assert!(
+                problems.contains(&expected),
+                "minute {minute}: {problems:?}"
+            );
+        }
+        let failure_count = harness.get_metric("snapshot_failures_total", None);
+        assert!((2..=4).contains(&failure_count), "{failure_count} failures");
     }
 }
 

@@ -38,6 +38,8 @@ pub(super) enum Failure {
     Invalid(String),
     /// No peer is proved faulty.
     Abandoned(String),
+    /// The finalized chain has this block at the height of another, required one.
+    Conflict(ChainPoint),
 }
 
 /// The result of an attempt.
@@ -298,12 +300,14 @@ impl Linking {
             None if !is_complete => return Ok(false),
             None => {}
         }
-        let mut expected = chain
-            .iter_required_blocks()
-            .chain([(&*chain.view().confirmed).into()]);
-        let conflict = expected.find(|point| {
-            (self.linked_blocks.get(&point.height)).is_some_and(|(hash, _)| *hash != point.hash)
-        });
+        let find_conflict = |expected: ChainPoint| {
+            let &(hash, _) = self.linked_blocks.get(&expected.height)?;
+            (hash != expected.hash).then_some(ChainPoint { hash, ..expected })
+        };
+        if let Some(block) = chain.iter_required_blocks().find_map(find_conflict) {
+            return Err(Failure::Conflict(block));
+        }
+        let conflict = find_conflict((&*chain.view().confirmed).into());
         let (last_link, base_height) = (
             &download.verifier.last_link,
             self.base.header.as_ref().map_or(0, |header| header.height),
