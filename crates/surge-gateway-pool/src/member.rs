@@ -31,6 +31,10 @@ const ELECTION_TIMEOUT_MS: [u64; 2] = [250, 400];
 const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
 /// Time without a complete synchronization after which a member answers nothing.
 const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(3);
+/// Most unanswered requests with entries. While the disk hangs, the leader repeats them without end.
+const MAX_APPEND_COUNT: usize = 16;
+/// Most other unanswered requests to Raft.
+const MAX_CONTROL_REQUEST_COUNT: usize = 1_024;
 
 #[derive(Clone, Copy, Debug)]
 pub struct MemberConfig {
@@ -74,6 +78,8 @@ pub struct Member {
     pub(crate) leader_locks: KeyLocks,
     pub(crate) entry_permits: Arc<Semaphore>,
     pub(crate) leader_permits: Semaphore,
+    append_permits: Semaphore,
+    control_permits: Semaphore,
 }
 
 impl Member {
@@ -106,6 +112,8 @@ impl Member {
             leader_locks: KeyLocks::default(),
             entry_permits: Arc::new(Semaphore::new(MAX_SUBMISSION_COUNT)),
             leader_permits: Semaphore::new(MAX_SUBMISSION_COUNT * config.member_count as usize),
+            append_permits: Semaphore::new(MAX_APPEND_COUNT),
+            control_permits: Semaphore::new(MAX_CONTROL_REQUEST_COUNT),
         });
         (member.clone(), async move {
             tokio::spawn(run_applier);
@@ -224,6 +232,12 @@ impl Member {
     }
 
     async fn serve_request(&self, request: Request) -> Option<Response> {
+        let permits = match &request {
+            Request::GetStatus | Request::Submit { .. } => None,
+            Request::Append(request) if !request.entries.is_empty() => Some(&self.append_permits),
+            _ => Some(&self.control_permits),
+        };
+        let _permit = permits.map(Semaphore::try_acquire).transpose().ok()?;
         let raft = self.raft.get();
         let is_eligible =
             |request: &VoteRequest<Types>| request.last_log_id >= *self.required_log_id.lock();

@@ -32,7 +32,7 @@ pub enum SubmitFailure {
 }
 
 impl SubmitFailure {
-    /// Returns whether it holds even if an earlier attempt is committed.
+    /// Returns whether it holds even if an attempt under an earlier leadership is committed.
     fn is_verdict(&self) -> bool {
         matches!(
             self,
@@ -44,8 +44,8 @@ impl SubmitFailure {
 /// Waits for the result of a submission.
 pub struct Client {
     reply: oneshot::Sender<Result<(), SubmitFailure>>,
-    /// Whether an earlier attempt may still be committed.
-    is_undecided: bool,
+    /// The leadership of the last attempt without a result, which may still be committed.
+    undecided_leadership: Option<Leadership>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -60,7 +60,7 @@ impl Member {
         if let Ok(permit) = self.entry_permits.clone().acquire_owned().await {
             let client = Client {
                 reply,
-                is_undecided: false,
+                undecided_leadership: None,
                 _permit: permit,
             };
             let ready = self.queue.lock().insert_submission(submission, client);
@@ -79,7 +79,9 @@ impl Member {
                 (member.queue.lock()).remove_submissions(&sequences[..answered_count]);
             for client in clients {
                 drop(client.reply.send(match &result {
-                    Err(failure) if client.is_undecided && !failure.is_verdict() => {
+                    Err(failure)
+                        if client.undecided_leadership.is_some() && !failure.is_verdict() =>
+                    {
                         Err(SubmitFailure::Undecided)
                     }
                     result => result.clone(),
@@ -114,14 +116,21 @@ impl Member {
                     failure = SubmitFailure::Refused(refusal)
                 }
                 Some(Response::Submit(Err(refusal))) => {
-                    return (1, Err(SubmitFailure::Refused(refusal)));
+                    // An earlier request to this leader may be decided after this one.
+                    let queue = self.queue.lock();
+                    let client = &queue.entries[&sequences[0]].context;
+                    return match client.undecided_leadership >= Some(leadership) {
+                        true => (1, Err(SubmitFailure::Undecided)),
+                        false => (1, Err(SubmitFailure::Refused(refusal))),
+                    };
                 }
                 Some(Response::Declined) => {}
                 _ => {
                     let entries = &mut self.queue.lock().entries;
                     for sequence in sequences {
-                        (entries.entry(*sequence))
-                            .and_modify(|entry| entry.context.is_undecided = true);
+                        (entries.entry(*sequence)).and_modify(|entry| {
+                            entry.context.undecided_leadership = Some(leadership)
+                        });
                     }
                 }
             }

@@ -58,6 +58,14 @@ pub struct Process {
     pub member: Arc<Member>,
     pub host: Arc<ModelHost>,
     writes: Arc<UnsyncedWrites>,
+    /// Each request that the member is still serving holds a reference.
+    request_counter: Arc<()>,
+}
+
+impl Process {
+    pub fn count_open_requests(&self) -> usize {
+        Arc::strong_count(&self.request_counter) - 1
+    }
 }
 
 #[derive(Default)]
@@ -66,6 +74,8 @@ pub struct Machine {
     pub store: Arc<Mutex<Store>>,
     pub process: Option<Process>,
     pub is_paused: bool,
+    /// Whether no write of the log completes.
+    pub has_hung_disk: bool,
     /// Time by which its chain is behind, or `None` while it catches up.
     pub chain_lag_ms: Option<u64>,
 }
@@ -78,6 +88,10 @@ pub struct Cluster {
     pub operations: Arc<Mutex<Vec<Operation>>>,
     pub has_load: bool,
     pub snapshot_count: usize,
+    /// Whether the connection fails while it carries the next submission.
+    pub delays_next_submission: bool,
+    /// The source, the destination and the request of that submission.
+    delayed_submission: Option<(usize, usize, Request)>,
     now_ms: Arc<AtomicU64>,
     outbox: Outbox,
     /// By arrival time.
@@ -96,6 +110,8 @@ impl Cluster {
             operations: Arc::default(),
             has_load: true,
             snapshot_count: 0,
+            delays_next_submission: false,
+            delayed_submission: None,
             now_ms: Arc::default(),
             outbox: Arc::default(),
             packets: BTreeMap::new(),
@@ -168,6 +184,7 @@ impl Cluster {
             member,
             host,
             writes,
+            request_counter: Arc::default(),
         });
     }
 
@@ -205,6 +222,7 @@ impl Cluster {
                 self.machines[index].is_paused,
                 self.machines[index].chain_lag_ms,
             ) = (false, Some(0));
+            self.machines[index].has_hung_disk = false;
             if self.machines[index].process.is_none() {
                 self.start_member(index);
             }
@@ -277,7 +295,7 @@ impl Cluster {
             });
             (process.host.position)
                 .send_if_modified(|known| std::mem::replace(known, position) != position);
-            if self.rng.random_bool(0.3) {
+            if self.rng.random_bool(0.3) && !machine.has_hung_disk {
                 for (records, callback) in std::mem::take(&mut *process.writes.0.lock()) {
                     machine.log.extend(records);
                     callback();
@@ -297,10 +315,25 @@ impl Cluster {
         }
     }
 
+    pub fn deliver_delayed_submission(&mut self) {
+        let (source, target, request) = self.delayed_submission.take().unwrap();
+        self.deliver_packet(
+            source,
+            target,
+            Packet::Request(request, oneshot::channel().0),
+        );
+    }
+
     fn deliver_packet(&mut self, source: usize, target: usize, packet: Packet) {
         match (packet, &self.machines[target].process) {
             (packet, _) if self.cut_links.contains(&(source, target)) => {
                 self.lost_packets.push(packet)
+            }
+            (Packet::Request(request @ Request::Submit { .. }, _), _)
+                if self.delays_next_submission =>
+            {
+                self.delays_next_submission = false;
+                self.delayed_submission = Some((source, target, request));
             }
             (Packet::Request(request, reply), Some(process)) => {
                 self.snapshot_count += usize::from(matches!(
@@ -308,7 +341,9 @@ impl Cluster {
                     Request::Snapshot(_, TransferStep::Finish)
                 ));
                 let (member, outbox) = (process.member.clone(), self.outbox.clone());
+                let request_counter = process.request_counter.clone();
                 process.runtime.spawn(async move {
+                    let _request_counter = request_counter;
                     let response = Some(member.handle_request(request).await);
                     outbox
                         .lock()

@@ -86,6 +86,13 @@ impl ModelHost {
         find_spender(&self.store.lock(), input).map_or(0, |((_, fee), _)| fee)
     }
 
+    /// Expires `spend`, as a block does.
+    pub fn expire_spend(&self, spend: Spend) {
+        for store in [&mut self.state.lock().memory, &mut self.store.lock()] {
+            store.get_mut(&spend).unwrap().is_pending = false;
+        }
+    }
+
     pub fn is_leader(&self) -> bool {
         self.state.lock().is_leader
     }

@@ -240,6 +240,41 @@ fn a_leader_whose_chain_lags_hands_over_and_stops_answering() {
 }
 
 #[test]
+fn a_refused_retry_is_undecided_while_its_first_attempt_can_be_admitted() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.has_load = false;
+    let follower = (cluster.find_leader().unwrap() + 1) % 3;
+    let rival = (SPEND.0, SPEND.1 + 1);
+    assert_eq!(cluster.run_operation(follower, rival), ADMITTED);
+    cluster.run_for(500);
+    cluster.delays_next_submission = true;
+    let answer = cluster.run_operation(follower, SPEND);
+    (cluster.iter_processes()).for_each(|process| process.host.expire_spend(rival));
+    cluster.deliver_delayed_submission();
+    cluster.run_for(500);
+    assert_eq!(read_fee(&mut cluster, follower), Some(SPEND.1));
+    assert_eq!(answer, Answer::Submitted(Err(SubmitFailure::Undecided)));
+}
+
+#[test]
+fn a_member_with_a_hung_disk_holds_a_bounded_number_of_requests() {
+    let mut cluster = Cluster::new(3, 0);
+    let leader = cluster.find_leader().unwrap();
+    let follower = (leader + 1) % 3;
+    cluster.machines[follower].has_hung_disk = true;
+    cluster.run_for(100);
+    cluster.has_load = false;
+    let counts = [(); 2].map(|()| {
+        cluster.run_for(60_000);
+        let process = cluster.machines[follower].process.as_ref().unwrap();
+        process.count_open_requests()
+    });
+    assert!(counts[0] > 0 && counts[1] <= counts[0] + 2, "{counts:?}");
+    assert_eq!(cluster.run_operation(leader, SPEND), ADMITTED);
+    cluster.check_outcome();
+}
+
+#[test]
 fn the_checker_finds_a_stale_read_and_a_lost_admission() {
     let mut cluster = Cluster::new(3, 0);
     assert_eq!(cluster.run_operation(0, SPEND), ADMITTED);
