@@ -114,6 +114,10 @@ pub struct Admission {
     /// Replaces `bytes` for an expiry that is not final, if the node has deleted those.
     #[n(4)]
     pub conditions: Option<Box<ValidityConditions>>,
+    /// `Some(true)` if a gateway pool has it, so that only the pool's leader releases it. Otherwise
+    /// `None`, which is not encoded.
+    #[n(5)]
+    pub is_replicated: Option<bool>,
 }
 
 /// The parts of a transaction from which confirmed history can prove that it will never land.

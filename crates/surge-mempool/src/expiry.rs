@@ -74,6 +74,7 @@ impl Entry {
             status,
             bytes,
             conditions: None,
+            is_replicated: self.is_replicated.then_some(true),
         })
     }
 
@@ -266,6 +267,7 @@ impl Mempool {
                     status: create_expiry_status(id, root, &reason, true),
                     bytes: Bytes::new(),
                     conditions: None,
+                    is_replicated: None,
                 }));
             }
             let is_unselected = |id: &_| !self.local.get_stage(id).is_some_and(Stage::is_selected);

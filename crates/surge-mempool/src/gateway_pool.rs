@@ -19,7 +19,7 @@ use surge_ledger::{Slot, TransactionId, VerifiedTransaction, restore_transaction
 use super::{
     Mempool,
     lifecycle::RECHECK_INTERVAL,
-    local::{Rank, Stage, Verification},
+    local::{Entry, Rank, Stage, Verification},
     pending::TrackedTransactions,
     postponement::Submission,
     precedence::Resolution,
@@ -64,9 +64,11 @@ impl From<Admission> for PoolChange {
 /// An input from the node's member of a gateway pool.
 #[derive(Debug)]
 pub enum GatewayPoolEvent {
-    /// Precedes the first submission. With `is_new`, the pool may lack the stored admissions, so
-    /// this node releases them itself.
+    /// Precedes the first submission. With `is_new`, the pool may have lost or replaced the stored
+    /// admissions that it once had.
     Join { is_new: bool },
+    /// This node has applied the pool's log or snapshot, so it releases what those lack.
+    Synchronized,
     /// Whether this node releases the pool's transactions.
     SetLeader(bool),
     /// Answered at once by an [`Output::Propose`] for the first of `chain`, up to one that needs more
@@ -87,8 +89,9 @@ pub enum GatewayPoolEvent {
 #[derive(Debug, Default)]
 pub(super) struct GatewayPoolState {
     pub is_member: bool,
-    /// Whether the pool has the admissions that are read from disk.
-    pub has_replicated_store: bool,
+    /// The stored admissions of a new member that no change has named.
+    unmatched_ids: HashSet<TransactionId>,
+    is_synchronized: bool,
     /// Collects the proposal while a submission is validated.
     proposal: Option<Vec<PoolChange>>,
     /// Changes wait while a job reads admissions, which they could otherwise overtake. Each has
@@ -101,6 +104,12 @@ pub(super) struct GatewayPoolState {
 }
 
 impl GatewayPoolState {
+    /// Returns whether the pool has the stored `admission`, or may have it.
+    pub fn has_admission(&self, admission: &Admission) -> bool {
+        admission.is_replicated == Some(true)
+            && !(self.is_synchronized && self.unmatched_ids.contains(&admission.id))
+    }
+
     /// Returns whether the current admission must only be proposed.
     pub fn is_proposing(&self) -> bool {
         self.proposal.is_some()
@@ -123,6 +132,7 @@ fn create_change(
         status,
         bytes: transaction.bytes().clone(),
         conditions: None,
+        is_replicated: None,
     })
 }
 
@@ -130,10 +140,12 @@ impl Mempool {
     pub fn handle_gateway_pool_event(&mut self, effects: &mut Effects, event: GatewayPoolEvent) {
         match event {
             GatewayPoolEvent::Join { is_new } => {
-                let state = &mut self.gateway_pool;
-                (state.is_member, state.has_replicated_store) = (true, !is_new);
-                self.local.is_standby = true;
+                (self.gateway_pool.is_member, self.local.is_standby) = (true, true);
+                if is_new {
+                    self.gateway_pool.unmatched_ids = self.stored.iter_recovered_ids().collect();
+                }
             }
+            GatewayPoolEvent::Synchronized => self.release_unmatched(effects),
             GatewayPoolEvent::SetLeader(is_leader) => self.set_leader(effects, is_leader),
             GatewayPoolEvent::ProposeChain { id, chain } => {
                 let changes = self.propose_chain(effects, chain);
@@ -165,6 +177,26 @@ impl Mempool {
                 (self.local).set_stage(&id, Stage::Held, effects.now() + TAKEOVER_DELAY);
             }
         }
+    }
+
+    fn release_unmatched(&mut self, effects: &mut Effects) {
+        self.gateway_pool.is_synchronized = true;
+        let unmatched_ids = &self.gateway_pool.unmatched_ids;
+        let is_unmatched =
+            |entry: &Entry| entry.is_replicated && unmatched_ids.contains(&entry.transaction.id());
+        for id in self.local.collect_ids(is_unmatched) {
+            self.release_replica(&id);
+            self.store_replicated(&id, false);
+        }
+        self.answers.write_statuses(effects);
+    }
+
+    /// Sets whether the pool has transaction `id`, also in its record if it is pending.
+    fn store_replicated(&mut self, id: &TransactionId, is_replicated: bool) {
+        self.local.set_replicated(id, is_replicated);
+        let entry = (self.local.get_entry(id)).filter(|entry| !entry.stage.is_expired());
+        (self.answers.unwritten)
+            .extend(entry.map(|entry| entry.create_record(AdmissionStatus::Pending)));
     }
 
     /// Queues transaction `id` if only the leader would release it, because a peer, such as that
@@ -347,7 +379,9 @@ impl Mempool {
         }
     }
 
-    fn apply_pool_change(&mut self, effects: &Effects, change: PoolChange, is_partial: bool) {
+    fn apply_pool_change(&mut self, effects: &Effects, mut change: PoolChange, is_partial: bool) {
+        change.admission.is_replicated = Some(true);
+        self.gateway_pool.unmatched_ids.remove(&change.admission.id);
         let (now, admission) = (effects.now(), &change.admission);
         let entry = (self.local.get_entry(&admission.id)).filter(|entry| entry.is_recorded);
         let age = now.duration_since(self.config.get_slot_start(admission.admitted_slot));
@@ -363,7 +397,9 @@ impl Mempool {
             }
             (AdmissionStatus::Expired(_), Some(_)) => {}
             (AdmissionStatus::Pending, Some(stage)) if !stage.is_expired() => {
-                self.local.set_replicated(&id, true)
+                if entry.is_some_and(|entry| !entry.is_replicated) {
+                    self.store_replicated(&id, true)
+                }
             }
             (AdmissionStatus::Pending, stage) if is_current || stage.is_some() => {
                 if let Ok(transaction) = restore_transaction(&admission.bytes) {
@@ -400,8 +436,12 @@ impl Mempool {
         let batch = self.views.find_batch(&id);
         let is_valid = is_current && change.is_validated && self.has_free_inputs(&transaction);
         let stage = batch.map_or(Stage::Suspended(now), Stage::Selected);
-        self.track_transaction(effects, transaction.clone(), rank, stage);
+        let slot = self.get_slot(effects);
+        (self.local).insert_entry(transaction.clone(), slot, rank, stage, None);
+        self.local.set_verification(&id, Verification::Passed);
         self.local.set_replicated(&id, true);
+        self.record_pending(&id);
+        self.mark_evicted_descendants(id);
         self.counters.admitted += 1;
         if !change.is_validated {
             self.local.set_verification(&id, Verification::Unverified);

@@ -118,6 +118,11 @@ impl StoredAdmissions {
         }
     }
 
+    /// Iterates over those that will be read once the node has caught up.
+    pub fn iter_recovered_ids(&self) -> impl Iterator<Item = TransactionId> {
+        self.recovered_ids.iter().copied()
+    }
+
     /// Whether no pending transaction is missing from memory.
     pub fn is_complete(&self) -> bool {
         !self.is_loading() && self.unreadable_ids.is_empty()
@@ -238,7 +243,6 @@ impl Mempool {
     /// Starts to read back the imported admissions, which must be written.
     pub(super) fn load_imported(&mut self, effects: &mut Effects) {
         let admissions = mem::take(&mut self.stored.imported);
-        self.gateway_pool.has_replicated_store |= !admissions.is_empty();
         self.register_stored(effects, admissions);
         self.load_admissions(effects);
     }
@@ -262,7 +266,7 @@ impl Mempool {
         (self.local).insert_entry(transaction, admission.admitted_slot, rank, stage, deadline);
         // The record does not tell whether it was released.
         self.local.mark_sent(&admission.id);
-        if self.gateway_pool.has_replicated_store {
+        if self.gateway_pool.has_admission(admission) {
             self.local.set_replicated(&admission.id, true);
         }
     }

@@ -157,6 +157,7 @@ fn write_admissions(database: &Database, step: &Step, percent: usize) {
             status: AdmissionStatus::Pending,
             bytes: transaction.bytes().clone(),
             conditions: None,
+            is_replicated: None,
         };
         database.write(&[Record::Admission(admission)]).unwrap();
         if number.is_multiple_of(100) {

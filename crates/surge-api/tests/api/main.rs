@@ -233,6 +233,7 @@ impl Fixture {
             status,
             bytes: transaction.bytes().clone(),
             conditions: None,
+            is_replicated: None,
         };
         self.database
             .write(&[Record::Admission(admission)])

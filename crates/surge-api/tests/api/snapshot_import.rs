@@ -23,6 +23,7 @@ async fn node_answers_503_for_what_a_skipped_block_may_hold() {
         status: AdmissionStatus::Pending,
         bytes: pending.bytes().clone(),
         conditions: None,
+        is_replicated: None,
     };
     fixture
         .database

@@ -237,6 +237,7 @@ pub fn create_admission(transaction: &VerifiedTransaction, status: AdmissionStat
         status,
         bytes: transaction.bytes().clone(),
         conditions: None,
+        is_replicated: None,
     })
 }
 

@@ -215,18 +215,48 @@ fn a_late_change_does_not_revive_a_confirmed_transaction() {
     assert_eq!(follower.list_pending(), [child.id()]);
 }
 
+fn restart_member(node: &mut TestNode, is_new: bool) {
+    node.restart_mempool();
+    send_event(node, GatewayPoolEvent::Join { is_new });
+    node.set_problems([]);
+    node.advance_seconds(10);
+}
+
 #[test]
-fn a_node_that_joins_a_pool_releases_its_earlier_admissions() {
+fn a_follower_releases_only_its_admissions_from_before_the_pool_after_a_restart() {
     let network = create_network();
-    for is_new in [true, false] {
-        let (mut node, payment) = (TestNode::new(&network), network.create_payment(0));
-        node.submit_transaction(&payment).unwrap();
-        node.restart_mempool();
-        send_event(&mut node, GatewayPoolEvent::Join { is_new });
-        node.set_problems([]);
-        node.advance_seconds(10);
-        assert_eq!(node.get_sealed_ids().contains(&payment.id()), is_new);
+    for is_new in [false, true] {
+        let [own, replicated] = [0, 1].map(|index| network.create_payment(index));
+        let mut node = TestNode::new(&network);
+        node.submit_transaction(&own).unwrap();
+        send_event(&mut node, GatewayPoolEvent::Join { is_new: true });
+        let changes = admit_transaction(&mut [create_member(&network, true)], &replicated);
+        apply_changes(&mut node, &changes, false);
+        restart_member(&mut node, is_new);
+        assert_eq!(node.get_sealed_ids(), [own.id()], "is_new = {is_new}");
     }
+}
+
+#[test]
+fn a_member_with_an_old_disk_releases_only_what_the_pool_lacks() {
+    let network = create_network();
+    let [payment, replacement] = [100, 200].map(|fee_percent| create_bid(&network, 0, fee_percent));
+    let [replicated, lost] = [1, 2].map(|index| network.create_payment(index));
+    let mut members = create_members(&network);
+    let mut log =
+        Vec::from_iter([&payment, &replicated].map(|new| admit_transaction(&mut members, new)));
+    admit_transaction(&mut members, &lost);
+    log.push(admit_transaction(&mut members[..1], &replacement));
+    let follower = &mut members[1];
+    restart_member(follower, true);
+    assert_eq!(follower.get_sealed_ids(), []);
+    apply_changes(follower, &log.concat(), false);
+    send_event(follower, GatewayPoolEvent::Synchronized);
+    follower.advance_seconds(10);
+    assert!(is_expired(follower, &payment));
+    assert_eq!(follower.get_sealed_ids(), [lost.id()]);
+    restart_member(follower, false);
+    assert_eq!(follower.get_sealed_ids(), [lost.id()]);
 }
 
 #[test]

@@ -291,6 +291,7 @@ fn admission_that_a_skipped_block_may_include_expires_only_after_the_backfill() 
             status: AdmissionStatus::Pending,
             bytes: transaction.bytes().clone(),
             conditions: None,
+            is_replicated: None,
         };
         fixture
             .harness

@@ -209,6 +209,7 @@ fn an_expiry_with_conditions_instead_of_bytes_is_resumed_until_it_is_final() {
         admitted_slot: 1,
         status: create_expiry(false),
         bytes: Default::default(),
+        is_replicated: None,
         conditions: Some(Box::new(surge_core::ValidityConditions {
             dependencies: payment.inputs().to_vec(),
             ttl: Some(7),
@@ -236,6 +237,7 @@ fn an_expiry_without_bytes_keeps_its_status_but_is_not_resumed() {
         status: create_expiry(false),
         bytes: Default::default(),
         conditions: None,
+        is_replicated: None,
     })]);
     assert_eq!(fixture.restart().admissions.len(), 0);
     let admission = fixture.database.get_admission(&payment.id()).unwrap();

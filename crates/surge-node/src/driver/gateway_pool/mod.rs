@@ -4,7 +4,7 @@ mod host;
 mod link;
 mod metrics;
 
-use std::{io, net::TcpListener, sync::Arc, thread};
+use std::{io, net::TcpListener, sync::Arc, thread, time::Duration};
 
 use futures_util::{FutureExt, future::BoxFuture};
 use surge_api::{ApiState, GatewayPool, Submission};
@@ -25,6 +25,7 @@ use crate::{GatewayPoolConfig, NodeConfig, NodeError};
 const LOG_DIRECTORY: &str = "gateway-pool";
 /// About a minute of the surge. A member that misses more receives a snapshot.
 const MAX_LOG_BYTES: u64 = 96 << 20;
+const SYNCHRONIZATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Stops the member when it is dropped.
 pub struct PoolThread {
@@ -94,6 +95,7 @@ impl PoolThread {
         );
         let is_new = member.is_new();
         shared.send_event(Event::GatewayPool(GatewayPoolEvent::Join { is_new }));
+        tokio::spawn(report_synchronization(member.clone(), shared.clone()));
 
         let metrics = Arc::new(PoolMetrics::register(&shared.metrics).map_err(io::Error::other)?);
         tokio::spawn(links.accept_members(listener, member.clone()));
@@ -138,6 +140,13 @@ impl Drop for PoolThread {
     fn drop(&mut self) {
         drop(self.stop_member());
     }
+}
+
+async fn report_synchronization(member: Arc<Member>, shared: Arc<Shared>) {
+    while !member.is_available() {
+        tokio::time::sleep(SYNCHRONIZATION_POLL_INTERVAL).await;
+    }
+    shared.send_event(Event::GatewayPool(GatewayPoolEvent::Synchronized));
 }
 
 struct QuerySynchronizer {

@@ -10,6 +10,7 @@ fn queue_is_full_until_the_disk_completes_a_write() {
         status: AdmissionStatus::Pending,
         bytes: vec![0; MAX_PENDING_BYTES / 32].into(),
         conditions: None,
+        is_replicated: None,
     })];
     let mut writes = PendingWrites::default();
     for ticket in 1..=32 {
