@@ -53,8 +53,11 @@ restarts. So a marker beside the signing record counts the log's syncs, and only
 | Listing the admissions failed on the store's marker keys, so no snapshot could be sent | Its unit test | Skip them |
 | A leader near its limit as an origin forwarded to its followers, which held those transactions | 1% of the link's bytes were forwards, in a run with a p99 of 20 s for plain payments | A follower releases what a peer forwards |
 | One commit per link of a chain | 200 chained payments in one batch took 0.85-1.0 s, against 22 ms at one node. In the surge, settlements had a p95 of 28.7 s, and payments 9.0 s | The leader validates up to 128 links in one event, tracks them meanwhile, and removes them before that event ends. The batch takes 40 ms |
+| After a second start, a follower never released its admissions from before the pool. With an old disk, it released one that the pool had replaced | A review, and then the mempool's tests | The state of the log cannot tell those apart, so each record says whether the pool has it. A member with a new log holds the marked ones until it has caught up, and then releases those that no change has named |
+| A leader refused a retry, and then admitted the delayed first attempt | The same review, and a simulation | After an attempt without a result, only a later leadership's refusal is final. Otherwise the client gets 500 |
+| A member with a hung disk held 55 more append requests every minute | The same | It declines beyond 16 |
 
-The last was a wrong guess: a few hundred links a second had seemed enough for any market. On a busy host a link took over 10 ms, and the busiest
+One commit per link was a wrong guess: a few hundred links a second had seemed enough for any market. On a busy host a link took over 10 ms, and the busiest
 market needs more than that permits. A chain of Plutus transactions still has one commit per link, because each script runs in a job.
 
 ## Measurements

@@ -68,4 +68,5 @@ probes every layer's filter up to three times, and allocation and the kernel tak
 
 - The writers serve sockets in turn, not clients. Thousands of sockets that follow one busy script delay the others, until their quota or their 30 s close them.
 - A node that is not synced for a moment closes all sockets, as the pending feed does.
-- The router keeps about 230 B per unconfirmed transaction, also while confirmation pauses.
+- The router keeps about 230 B per unconfirmed transaction, also while confirmation pauses: 5 GB after three hours at 2,000 tx/s, by calculation.
+  That stays proportional to the 215 B that [the node's diffs](memory.md) hold for the same transactions, and both are freed after confirmation. A cap on the router alone would not bound the node.
