@@ -96,3 +96,26 @@ address. On 600 machines, whose bundles are smaller, it is about 0.91 against 1.
 
 The gain depends on the traffic, so R and all limits still count uncompressed bytes. Signing the
 compressed form would have raised capacity too, but then 12 MB of budget could expand without bound.
+
+## The last nodes of a region
+
+**The question.** Four of 120 nodes converged 61 to 77 s after a partition of 120 s on 600 processes. Why are they last, and does a snapshot beat the replay? Small networks have no such nodes, and one
+busy machine needs half an hour for one simulation of 600, so a few borrowed machines simulate it with several seeds.
+
+**The wrong guess** was the mesh: a last node would have too few peers outside its region. Simulations of 200 and 300 nodes had no last nodes at all. Each node found about seven such peers within 14 s, and all
+were done within about 8 s of each other, 42 s after the partition on 300 nodes. The two simulations of 600 were stopped before the partition ended.
+A snapshot, forced by a threshold of 5 s, ended about 4 s sooner. Its cost grows with the UTxO set, and it leaves a history gap, so the threshold stays.
+
+**The cause** was in the run's own metrics, which we should have read first. The four nodes were on four of the five machines from which other tenants took most, 27 to 52%. Three of them executed blocks for 28 or 29 s of the
+last 30, on one thread. Even the median node needed 24 s for that, or about 70 µs per transaction, where the simulator assumes far less. The fourth had chosen a snapshot, and decoded it for 30 s.
+
+A node that catches up confirms old blocks at once, so most inputs of a write set are on disk. Each was found by its prefix, which no filter helps with, in every run of the store. It was then looked up alone, through the filters of all layers.
+The searches now run on the helper threads, once per EB, and the lookups in one batch per segment.
+
+| A node of five that was paused for 60 s in the surge; one run each, on a busy host | Executing about 90 blocks | Serial CPU | All CPU |
+|---|---:|---:|---:|
+| Before | 11.6 s | 5.8 s | 6.8 s |
+| Not kept: the lookups of each segment on the helpers too | 6.6 s | 2.1 s | 7.6 s |
+| Kept | 5.3 s | 2.9 s | 6.7 s |
+
+The second row wakes the helpers four times as often, which costs most on the starved machines that matter here. It differed in one call, and has no commit. The kept code also records the positions that it reads, as validation does, which came after these runs.

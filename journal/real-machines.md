@@ -227,3 +227,8 @@ catching up was bound by the CPU. Its p99 comes from one gap of about 20 s betwe
 The wrong guess was that a design tuned in the simulator would carry over. The simulator gives each node
 several cores, as run 1 had already shown. Run on 12 machines before tuning anything. The failed rehearsals
 are why 600 machines were not tried.
+
+## Power loss on all machines, with the minimum gap
+
+**The question.** Emulated links and killed processes keep the page cache and have no real packets. With 10 Mb/s caps outside the process, an MTU of 1,500 and a power loss on every machine
+that drops unsynced writes, does this code keep every promise and land the surge again? Twelve machines of 4 cores run `scenarios/full-size/power-loss.toml`, each with its share of the load.

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use foldhash::HashMap;
+
 use super::utxo::UtxoView;
-use super::{Lane, LedgerDiff, LedgerState};
+use super::{CreatedOutput, Lane, LedgerDiff, LedgerState};
 use crate::write_set::{ExpandedTransaction, IdIndex, decode_segment};
 use crate::{WriteSetError, WriteSetSegment};
 
@@ -46,14 +48,25 @@ fn push_segments(
     for (segment, packed) in segments.iter().zip(packed_segments) {
         // Only now, so that the ids of an invalid segment cannot make an earlier one mismatch.
         id_index.insert_ids(packed.iter_ids());
+        let references = packed.list_references(&id_index);
+        let outputs = HashMap::from_iter(
+            references
+                .iter()
+                .copied()
+                .zip(view.get_outputs(&references)),
+        );
+        let find_output = |input: &_| outputs.get(input)?.as_ref();
+        let get_output = |input: &_| match diff.get_effect(input) {
+            Some(effect) => effect.map(CreatedOutput::to_output),
+            None => Some(find_output(input)?.output.clone()),
+        };
         let transactions = packed
-            .expand(segment.hash, &id_index, |input| {
-                view.get_output_after(diff, input)
-            })
+            .expand(segment.hash, &id_index, get_output)
             .ok_or_else(|| create_mismatch(segment))?;
         for transaction in &transactions {
             push_transaction(diff, transaction)?;
         }
+        diff.record_final_positions(|input| find_output(input)?.final_position);
     }
     Ok(())
 }

@@ -270,18 +270,6 @@ impl UtxoView {
         effects.iter().copied().map(get_output).collect()
     }
 
-    /// Returns the output at `reference` if it is unspent after a further, unsealed `diff`.
-    pub fn get_output_after(
-        &self,
-        diff: &LedgerDiff,
-        reference: &OutputReference,
-    ) -> Option<Output> {
-        match diff.get_effect(reference) {
-            Some(effect) => effect.map(CreatedOutput::to_output),
-            None => self.get_output(reference),
-        }
-    }
-
     /// Iterates, from `first` to `last`, over the transactions that have an output below all layers.
     pub fn iter_base_ids(
         &self,

@@ -8,7 +8,7 @@ use surge_crypto::{Hash32, codec};
 
 use super::encoding::{ID_PREFIX_BYTES, PackedOutput, PackedSegment, WriteSetForm};
 use super::{MAX_SEGMENT_TRANSACTION_BYTES, TransactionWrites, hash_writes};
-use crate::{Coin, Credential, Output, OutputReference, TransactionId};
+use crate::{Coin, Credential, Output, OutputReference, TransactionId, parallel};
 
 /// Bound on a segment after decompression.
 const MAX_SEGMENT_BYTES: usize = 2 * MAX_SEGMENT_TRANSACTION_BYTES as usize;
@@ -16,6 +16,8 @@ const MAX_SEGMENT_BYTES: usize = 2 * MAX_SEGMENT_TRANSACTION_BYTES as usize;
 const MAX_SEGMENT_ITEM_COUNT: usize = MAX_SEGMENT_TRANSACTION_BYTES as usize / 32;
 /// Most ids that are tried for one prefix. An input with another id needs the full form.
 const MAX_CANDIDATE_COUNT: usize = 8;
+/// The search for a prefix reads every run of the store, so this many take over a millisecond.
+const MIN_PREFIXES_PER_THREAD: usize = 96;
 
 type IdPrefix = [u8; ID_PREFIX_BYTES];
 
@@ -48,16 +50,31 @@ impl IdIndex {
     /// the ids between two inclusive bounds. An input whose id this skips needs the full form.
     pub fn insert_missing_ids<I: Iterator<Item = TransactionId>>(
         &mut self,
-        iter_range: impl Fn([TransactionId; 2]) -> I,
+        iter_range: impl Fn([TransactionId; 2]) -> I + Sync,
     ) {
-        for (prefix, candidates) in self.0.iter_mut().filter(|(_, ids)| ids.is_empty()) {
+        let missing = self.0.iter().filter(|(_, ids)| ids.is_empty());
+        let prefixes = Vec::from_iter(missing.map(|(prefix, _)| *prefix));
+        let find_ids = |prefix: &IdPrefix| {
             let bounds = [0, u8::MAX].map(|padding| {
                 let mut bytes = [padding; 32];
                 bytes[..ID_PREFIX_BYTES].copy_from_slice(prefix);
                 TransactionId(Hash32(bytes))
             });
-            candidates.extend(iter_range(bounds).take(MAX_CANDIDATE_COUNT));
-        }
+            let ids = iter_range(bounds).take(MAX_CANDIDATE_COUNT);
+            (*prefix, ids.collect())
+        };
+        self.0.extend(parallel::map_slices(
+            &prefixes,
+            MIN_PREFIXES_PER_THREAD,
+            |prefixes| prefixes.iter().map(find_ids).collect(),
+        ));
+    }
+
+    /// Iterates over the outputs that the whole or abbreviated `id` and `index` may describe.
+    fn iter_references(&self, id: &[u8], index: u16) -> impl Iterator<Item = OutputReference> {
+        let whole_id = id.try_into().ok().map(|id| TransactionId(Hash32(id)));
+        let candidates = self.0.get(id).into_iter().flatten().copied();
+        (whole_id.into_iter().chain(candidates)).map(move |id| id.get_output_reference(index))
     }
 
     /// Returns the least unspent output that the prefix `id` and `index` describe. A whole `id`
@@ -68,16 +85,10 @@ impl IdIndex {
         index: u16,
         get_output: impl Fn(&OutputReference) -> Option<Output>,
     ) -> Option<(OutputReference, Option<Output>)> {
-        let resolve_id = |id: TransactionId| {
-            let reference = id.get_output_reference(index);
-            (reference, get_output(&reference))
-        };
-        if let Ok(id) = id.try_into() {
-            return Some(resolve_id(TransactionId(Hash32(id))));
-        }
-        let candidates = self.0.get(id)?.iter().copied().map(resolve_id);
-        candidates
-            .filter(|(_, output)| output.is_some())
+        let is_whole = id.len() == size_of::<TransactionId>();
+        self.iter_references(id, index)
+            .map(|reference| (reference, get_output(&reference)))
+            .filter(|(_, output)| is_whole || output.is_some())
             .min_by_key(|(reference, _)| *reference)
     }
 }
@@ -140,6 +151,17 @@ impl PackedSegment {
             .0
             .iter()
             .map(|id| TransactionId(Hash32(*id)))
+    }
+
+    /// Lists every output that [`Self::expand`] may look up.
+    pub fn list_references(&self, id_index: &IdIndex) -> Vec<OutputReference> {
+        let ids = self.input_ids.chunks_exact(self.form.get_input_id_bytes());
+        let indexes = self.transactions.iter().flat_map(|transaction| {
+            (transaction.input_indexes.iter()).chain(&transaction.reference_input_indexes)
+        });
+        (ids.zip(indexes))
+            .flat_map(|(id, &index)| id_index.iter_references(id, index))
+            .collect()
     }
 
     /// Returns the transactions if they have `expected_hash`. `get_output` reads the UTxO set

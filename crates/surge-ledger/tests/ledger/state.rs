@@ -185,6 +185,13 @@ fn a_large_batch_has_one_result_for_every_thread_count() {
     let built = payments.iter().cloned().chain(children);
     let transactions =
         Vec::from_iter(built.map(|built| restore_transaction(&built.bytes).unwrap()));
+    let segments = Vec::from_iter(transactions.chunks(500).map(|transactions| {
+        let transactions = transactions.iter().map(AsRef::as_ref);
+        WriteSetSegment {
+            hash: hash_write_set(transactions.clone()),
+            bytes: encode_write_set(transactions, WriteSetForm::Compact).into(),
+        }
+    }));
     let apply_transactions = |thread_count: Option<usize>| {
         let create_pool = |count| {
             rayon::ThreadPoolBuilder::new()
@@ -205,6 +212,8 @@ fn a_large_batch_has_one_result_for_every_thread_count() {
             group.try_for_each(|next| batch.apply(next)).unwrap();
         }
         let (mut state, diff) = batch.finish();
+        let replayed = chain.state.apply_write_set(&segments).unwrap().1;
+        assert!(codec::encode(&*replayed) == codec::encode(&*diff));
         state.hash_positions(&chain.state, [&diff].into_iter());
         (state.state_hash(), codec::encode(&*diff))
     };
