@@ -275,3 +275,8 @@ The limit without faults was 1.31 s: five crossings of 0.26 s. Milliseconds from
 
 Without faults, nodes mostly waited, and the last of every phase were in the farthest region (49-82%). The typical transaction is within twice the limit. **What stands in the way** is the wait for a leader (0.77 s) and the votes' way to a certificate (0.35 s).
 Under attack, the last were on starved machines, and runs of equivocating leaders stall the lane for about 10 s. Over 5% of that period's rows took 10 s, so 30 minutes with 180 s of it are close to the target of p99 10 s.
+
+## The whole job
+
+**The question.** Does the final code land `scenarios/full-size/full-size.toml`, with its 30 minutes and all its faults, at a p99 of 10 s at honest nodes and without a broken promise? And what does `lost-quorum.toml` then give?
+A node is meant to have 4 cores, and the [last nodes of the previous run](catch-up.md#the-last-nodes-of-a-region) lacked CPU, so each machine of 8 cores has four nodes.
