@@ -2,25 +2,22 @@
 
 use std::{sync::Arc, time::Duration};
 
-use itertools::Itertools;
 use surge_consensus::Timestamp;
-use surge_core::{ClientKey, SubmissionId, SubmitError};
+use surge_core::SubmitError;
 use surge_ledger::{TransactionError, VerifiedTransaction, Work};
 
 use super::{
     Mempool,
     backlog_lists::compute_backlog_key,
-    fees::{self, FeeLevel, PackageFees},
     gateway_pool::describe_replacement,
     get_memory_limit,
     lifecycle::RECHECK_INTERVAL,
-    local::{Entry, QueueClass, Rank, Stage},
+    local::{QueueClass, Rank, Stage},
     pending::{Conflict, Verdict},
-    postponement::Submission,
     precedence::Resolution,
     validation::{Ancestors, Purpose},
 };
-use crate::{Effects, Output};
+use crate::Effects;
 
 pub(super) const OVERLOADED: SubmitError = SubmitError::Overloaded {
     retry_after: Duration::from_secs(5),
@@ -34,172 +31,6 @@ pub(super) const WORK_EXHAUSTED: SubmitError = SubmitError::Overloaded {
 pub(super) const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Mempool {
-    /// Answers a client with [`Output::SubmitResult`]: `Ok` only once the transaction is durable.
-    pub fn submit(
-        &mut self,
-        effects: &mut Effects,
-        id: SubmissionId,
-        client: ClientKey,
-        transaction: Arc<VerifiedTransaction>,
-    ) {
-        if self.answers.is_full() {
-            let result = Err(OVERLOADED);
-            return effects.emit(Output::SubmitResult { id, result });
-        }
-        let submission = Submission {
-            id,
-            client,
-            arrival: self.postponed.record_arrival(effects.now()),
-            transaction,
-        };
-        if self.postponed.has_predecessor(&submission)
-            || !self.defer_submission(effects, &submission)
-        {
-            self.finish_submission(effects, submission);
-        }
-    }
-
-    /// See [`Self::defer_admission`].
-    pub(super) fn defer_submission(
-        &mut self,
-        effects: &mut Effects,
-        submission: &Submission,
-    ) -> bool {
-        self.defer_admission(effects, submission.to_submitter(), &submission.transaction)
-    }
-
-    /// Continues [`Self::submit`] once no script needs to run.
-    pub(super) fn finish_submission(&mut self, effects: &mut Effects, submission: Submission) {
-        if self.postponed.has_predecessor(&submission) || !self.try_submission(effects, &submission)
-        {
-            match self.postponed.is_full() {
-                true => self.refuse_submission(
-                    effects,
-                    submission.id,
-                    &submission.transaction,
-                    OVERLOADED,
-                ),
-                false => self.postponed.push_submission(submission),
-            }
-        }
-    }
-
-    /// Answers `submission`, or returns false if it must wait for the work budget.
-    pub(super) fn try_submission(
-        &mut self,
-        effects: &mut Effects,
-        submission: &Submission,
-    ) -> bool {
-        let (id, transaction) = (submission.id, &submission.transaction);
-        let result = match self.gateway_pool.is_member {
-            true => self.propose_admission(effects, submission),
-            false => self.admit_transaction(effects, transaction.clone()),
-        };
-        match result {
-            Ok(()) if self.gateway_pool.is_member => {}
-            Ok(()) => {
-                self.local.set_client(&transaction.id(), submission.client);
-                self.answer_submission(effects, id, Ok(()))
-            }
-            Err(SubmitError::Overloaded {
-                retry_after: WORK_RETRY_DELAY,
-            }) if effects.now() < submission.arrival.deadline && !self.postponed.is_full() => {
-                // The attempt was counted as a refusal.
-                self.counters.refused -= 1;
-                self.announced.load_bundles(effects);
-                return false;
-            }
-            Err(error) => self.refuse_submission(effects, id, transaction, error),
-        }
-        true
-    }
-
-    /// Answers submission `id` with `error`, as far as the node knows that the chain lacks `transaction`.
-    pub(super) fn refuse_submission(
-        &mut self,
-        effects: &mut Effects,
-        id: SubmissionId,
-        transaction: &VerifiedTransaction,
-        error: SubmitError,
-    ) {
-        if let SubmitError::Invalid(TransactionError::MissingInput(input)) = &error
-            && let key = compute_backlog_key(&input.transaction_id)
-            && self.may_be_in_backlog(key)
-        {
-            self.missing_parents.insert_key(effects.now(), None, key);
-        }
-        let is_unspent = |input| self.views.branch.ledger.get_output(input).is_some();
-        let error = match error {
-            // The transaction or its parent may be pending, but only on disk.
-            _ if self.stored.is_loading() => {
-                return self.answer_submission(effects, id, Err(SubmitError::NotSynced));
-            }
-            // Another copy of it may have been admitted while its scripts ran.
-            _ if (self.local.get_entry(&transaction.id())).is_some_and(Entry::is_pending) => {
-                return self.answer_submission(effects, id, Ok(()));
-            }
-            _ if (transaction
-                .iter_dependencies()
-                .map(|input| input.transaction_id))
-            .chain([transaction.id()])
-            .any(|id| self.stored.unreadable_ids.contains(&id)) =>
-            {
-                surge_core::ReadError.into()
-            }
-            // The API looks up the id of every transaction that is refused for overload.
-            SubmitError::Overloaded { .. } | SubmitError::TtlTooShort { .. } => {
-                if !self.load_applied_copy(effects, id, transaction.id()) {
-                    self.answer_submission(effects, id, Err(error));
-                }
-                return;
-            }
-            // Queries report it as pending until its expiry is stored, and a rollback may come first.
-            SubmitError::Invalid(error @ TransactionError::MissingInput(_))
-                if matches!(
-                    self.local.get_stage(&transaction.id()),
-                    Some(Stage::Expired(time)) if self.answers.is_writing_status(effects, time)
-                ) =>
-            {
-                SubmitError::ExecutionPending(error)
-            }
-            SubmitError::Invalid(error)
-                if self.stored.has_gap && !transaction.iter_dependencies().all(is_unspent) =>
-            {
-                SubmitError::HistoryIncomplete(error)
-            }
-            SubmitError::Invalid(error) => match effects.readiness().create_refusal(error) {
-                // This node may have refused a parent that is queued at another, for longer than a retry waits.
-                SubmitError::Invalid(TransactionError::MissingInput(_))
-                    if self.flow.has_common_floor() =>
-                {
-                    OVERLOADED
-                }
-                error => error,
-            },
-            // A block that the node lacks may have decided the conflict for this transaction.
-            error => match effects.readiness().check_absence() {
-                Ok(()) => error,
-                Err(_) if effects.readiness().is_synced() => OVERLOADED,
-                Err(problem) => SubmitError::Unavailable(problem),
-            },
-        };
-        // The rules and the state may have changed since a confirmed block applied it.
-        self.answers
-            .push_lookup(effects, id, transaction.id(), error);
-    }
-
-    /// Sends `result` once every earlier status is on disk, so that no later query contradicts it.
-    pub(super) fn answer_submission(
-        &mut self,
-        effects: &mut Effects,
-        id: SubmissionId,
-        result: Result<(), SubmitError>,
-    ) {
-        if self.answers.push_answer(effects, (id, result)) {
-            self.handle_written(effects);
-        }
-    }
-
     /// Makes `transaction` pending, unless it already is. On error nothing has changed, except that
     /// some of its announced ancestors may be tracked.
     pub(super) fn admit_transaction(
@@ -260,66 +91,13 @@ impl Mempool {
         result
     }
 
-    pub(super) fn rank_transaction(&self, transaction: &VerifiedTransaction) -> Rank {
-        let parameters = &self.get_parameters().ledger;
-        self.rank_at_level(
-            transaction,
-            FeeLevel::new(
-                parameters,
-                transaction,
-                transaction.get_stateless_work(),
-                self.count_script_bytes(transaction),
-            ),
-        )
-    }
-
-    pub(super) fn count_script_bytes(&self, transaction: &VerifiedTransaction) -> u64 {
-        fees::count_script_bytes(&self.get_parameters().ledger, transaction, |reference| {
-            self.get_output(reference)
-        })
-    }
-
-    /// Returns whether the fee of `transaction` itself is urgent, whatever its ancestors pay.
-    pub(super) fn has_urgent_fee(&self, transaction: &VerifiedTransaction) -> bool {
-        let script_bytes = self.count_script_bytes(transaction);
-        fees::is_urgent(&self.get_parameters().ledger, transaction, script_bytes)
-    }
-
-    /// A transaction takes its queued ancestors along, so it ranks no higher than all of them together.
-    fn rank_at_level(&self, transaction: &VerifiedTransaction, level: FeeLevel) -> Rank {
-        let has_urgent_fee = self.has_urgent_fee(transaction);
-        let mut rank = Rank {
-            level,
-            chain_level: level,
-            package: PackageFees::new(transaction, level),
-            is_ranking_only: !transaction.is_endorsable(self.get_parameters().protocol_version),
-            has_scripts: transaction.has_plutus_scripts(),
-            is_urgent: has_urgent_fee,
-            own_level: level,
-            has_urgent_fee,
-            speculative_root: None,
-        };
-        let queued_parents = self
-            .local
-            .iter_parents(transaction)
-            .filter(|parent| parent.stage == Stage::Queued);
-        let mut are_parents_urgent = true;
-        for parent in queued_parents.unique_by(|parent| parent.sequence) {
-            rank.package.add_package(parent.rank.package);
-            rank.chain_level = rank.chain_level.min(parent.rank.chain_level);
-            are_parents_urgent &= parent.rank.is_urgent;
-        }
-        rank.level = level.min(rank.package.compute_level());
-        rank.is_urgent &= are_parents_urgent || rank.package.is_urgent();
-        rank
-    }
-
     /// Returns when a queued transaction expires.
     pub(super) fn get_queue_deadline(&self, transaction: &VerifiedTransaction) -> Timestamp {
         self.config
             .get_slot_start(transaction.ttl().unwrap_or(u64::MAX))
     }
 
+    /// Admits a `transaction` that is valid with `work`, unless a conflict or the load prevents it.
     fn enqueue_transaction(
         &mut self,
         effects: &Effects,
@@ -328,53 +106,19 @@ impl Mempool {
         ancestors: Ancestors,
     ) -> Result<(), SubmitError> {
         let (now, id) = (effects.now(), transaction.id());
-        let level = FeeLevel::new(
-            &self.get_parameters().ledger,
-            &transaction,
-            work,
-            self.count_script_bytes(&transaction),
-        );
-        let mut rank = self.rank_at_level(&transaction, level);
+        let mut rank = self.rank_with_work(&transaction, work);
         self.check_reservations(effects, &transaction, rank)?;
         let speculative_root = self.find_speculative_root(now, &transaction, &ancestors);
         rank.set_speculative_root(&transaction, speculative_root);
-        let mut resolution = self.resolve_conflicts(now, &transaction, rank, &ancestors)?;
-        self.check_ancestry(now, &transaction, &ancestors)?;
-        let conflict = self.find_order_conflict(now, &transaction, Purpose::Admission);
-        if let Some(Conflict { input, spender }) = conflict.map_err(|_| WORK_EXHAUSTED)? {
-            if !self.has_bundled_copy(&transaction) {
-                return Err(SubmitError::Conflict(format!(
-                    "pending transaction {spender} must precede it, but spends {input}, which it reads"
-                )));
-            }
-            resolution = Resolution::SuspendTransaction;
-        }
-        let has_rival = resolution == Resolution::SuspendTransaction;
-        let replaced_count = match resolution {
-            Resolution::Replace(count) => count,
-            _ => 0,
-        };
-        self.evict_excess_expiries(effects);
-        let sizes = self.local.sizes();
-        let has_reserve = rank.is_urgent && self.flow.has_priority(rank);
-        if sizes.total_bytes
-            >= get_memory_limit(effects.limits().mempool.max_tracked_bytes, has_reserve)
-            || self.exceeds_unpaid_limit(now, &transaction, rank, replaced_count > 0)
-        {
-            return Err(OVERLOADED);
-        }
+        let resolution = self.check_conflicts(now, &transaction, rank, &ancestors)?;
+        self.check_memory(effects, &transaction, rank, resolution)?;
         let is_copy = !rank.is_urgent && self.backlog_lists.is_listed(compute_backlog_key(&id));
-        // A pool has admitted a copy, so it is no further load. Keys can be false, so copies have a bound.
-        let max_copy_bytes = effects.limits().mempool.max_tracked_bytes / 4;
-        let wait = match is_copy {
-            true => (sizes.get_queued_bytes(QueueClass::Copy) < max_copy_bytes)
-                .then_some(Duration::ZERO),
-            false => self.flow.check_admission(rank.omit_ancestors(), sizes),
-        };
-        let verdict =
-            (wait.ok_or(OVERLOADED)).and_then(|wait| self.check_ttl(now, &transaction, wait));
+        let verdict = (self.predict_wait(effects, rank, is_copy).ok_or(OVERLOADED))
+            .and_then(|wait| self.check_ttl(now, &transaction, wait));
         // One that a bundle already carries is pending anyway, and needs no release.
-        let is_bundled = (has_rival || verdict.is_err() || self.flow.lane.has_backlog())
+        let is_bundled = (resolution == Resolution::SuspendTransaction
+            || verdict.is_err()
+            || self.flow.lane.has_backlog())
             && self.has_bundled_copy(&transaction);
         if !is_bundled {
             verdict?;
@@ -389,11 +133,86 @@ impl Mempool {
             self.record_proposal(effects, &transaction, resolution, &ancestors);
             return Ok(());
         }
-        let rival_ids = Vec::from_iter(self.local.iter_conflicts(&transaction));
+        self.displace_rivals(now, &transaction, resolution);
+        self.counters.admitted += 1;
+        self.insert_admitted(effects, &transaction, rank, ancestors, resolution);
+        if is_copy {
+            self.local.set_class(id, QueueClass::Copy);
+        }
+        if is_bundled {
+            self.local.mark_bundled(effects, &[transaction]);
+        }
+        Ok(())
+    }
+
+    /// Fails if `transaction` conflicts with a tracked one that prevails, or with its own ancestors.
+    fn check_conflicts(
+        &mut self,
+        now: Timestamp,
+        transaction: &VerifiedTransaction,
+        rank: Rank,
+        ancestors: &Ancestors,
+    ) -> Result<Resolution, SubmitError> {
+        let resolution = self.resolve_conflicts(now, transaction, rank, ancestors)?;
+        self.check_ancestry(now, transaction, ancestors)?;
+        let conflict = self.find_order_conflict(now, transaction, Purpose::Admission);
+        if let Some(Conflict { input, spender }) = conflict.map_err(|_| WORK_EXHAUSTED)? {
+            if !self.has_bundled_copy(transaction) {
+                return Err(SubmitError::Conflict(format!(
+                    "pending transaction {spender} must precede it, but spends {input}, which it reads"
+                )));
+            }
+            return Ok(Resolution::SuspendTransaction);
+        }
+        Ok(resolution)
+    }
+
+    /// Evicts expiries, and fails if the memory for tracked transactions still has no room for `transaction`.
+    fn check_memory(
+        &mut self,
+        effects: &Effects,
+        transaction: &VerifiedTransaction,
+        rank: Rank,
+        resolution: Resolution,
+    ) -> Result<(), SubmitError> {
+        let is_replacement = matches!(resolution, Resolution::Replace(1..));
+        self.evict_excess_expiries(effects);
+        let sizes = self.local.sizes();
+        let has_reserve = rank.is_urgent && self.flow.has_priority(rank);
+        if sizes.total_bytes
+            >= get_memory_limit(effects.limits().mempool.max_tracked_bytes, has_reserve)
+            || self.exceeds_unpaid_limit(effects.now(), transaction, rank, is_replacement)
+        {
+            return Err(OVERLOADED);
+        }
+        Ok(())
+    }
+
+    /// Returns the wait in the queue at `rank`, or `None` if the load is too high for that rank.
+    fn predict_wait(&self, effects: &Effects, rank: Rank, is_copy: bool) -> Option<Duration> {
+        let sizes = self.local.sizes();
+        // A pool has admitted a copy, so it is no further load. Keys can be false, so copies have a bound.
+        let max_copy_bytes = effects.limits().mempool.max_tracked_bytes / 4;
+        match is_copy {
+            true => (sizes.get_queued_bytes(QueueClass::Copy) < max_copy_bytes)
+                .then_some(Duration::ZERO),
+            false => self.flow.check_admission(rank.omit_ancestors(), sizes),
+        }
+    }
+
+    /// Expires or suspends the active spenders of the inputs of `transaction`.
+    fn displace_rivals(
+        &mut self,
+        now: Timestamp,
+        transaction: &VerifiedTransaction,
+        resolution: Resolution,
+    ) {
+        let rival_ids = Vec::from_iter(self.local.iter_conflicts(transaction));
         match resolution {
-            Resolution::Replace(_) => {
+            Resolution::Replace(count) => {
+                self.counters.replaced += count as u64;
                 for rival_id in rival_ids {
-                    self.expire_transaction(now, rival_id, &describe_replacement(id));
+                    self.expire_transaction(now, rival_id, &describe_replacement(transaction.id()));
                 }
             }
             Resolution::SuspendRivals => {
@@ -404,9 +223,20 @@ impl Mempool {
             }
             Resolution::SuspendTransaction => {}
         }
-        self.counters.replaced += replaced_count as u64;
-        self.counters.admitted += 1;
-        if ancestors.is_empty() && !has_rival && !self.has_suspended_parent(&transaction) {
+    }
+
+    /// Tracks `transaction` and its `ancestors`. It is queued at once unless it depends on a revalidation.
+    fn insert_admitted(
+        &mut self,
+        effects: &Effects,
+        transaction: &Arc<VerifiedTransaction>,
+        rank: Rank,
+        ancestors: Ancestors,
+        resolution: Resolution,
+    ) {
+        let (now, id) = (effects.now(), transaction.id());
+        let has_rival = resolution == Resolution::SuspendTransaction;
+        if ancestors.is_empty() && !has_rival && !self.has_suspended_parent(transaction) {
             self.track_transaction(effects, transaction.clone(), rank, Stage::Queued);
         } else {
             let ancestors = ancestors
@@ -420,13 +250,6 @@ impl Mempool {
             }
             self.revalidate_transactions(effects, ids);
         }
-        if is_copy {
-            self.local.set_class(id, QueueClass::Copy);
-        }
-        if is_bundled {
-            self.local.mark_bundled(effects, &[transaction]);
-        }
-        Ok(())
     }
 
     pub(super) fn has_bundled_copy(&self, transaction: &VerifiedTransaction) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! A transaction passes through the modules in this order:
 //!
-//! 1. `admission` validates it and writes it to disk, within the rules of `ancestry`, `copies`,
+//! 1. `submission` receives it. `admission` validates it and writes it to disk, within the rules of `ancestry`, `copies`,
 //!    `precedence` and `speculation`. `local` tracks it from then on. Its Plutus
 //!    `scripts` run in a job beforehand.
 //! 2. `release` takes it from the queue when `flow` permits, and `claims` checks that no other
@@ -57,6 +57,7 @@ mod pool;
 mod postponement;
 mod precedence;
 mod price;
+mod ranking;
 mod recovery;
 mod release;
 mod revival;
@@ -65,6 +66,7 @@ mod selection;
 mod slow_quorum;
 mod speculation;
 mod status;
+mod submission;
 mod traffic;
 mod validation;
 mod work_queue;
