@@ -65,7 +65,7 @@ So they share one module, `precedence`, whose table states them side by side, an
 ## Evidence that nothing changed
 
 Simulated with 10 nodes, seed 1 and release builds. `report.json` and `transactions.csv` were identical, byte for byte, before the split, after it, and after the
-pending state and the move of the rules.
+pending state and the move of the rules. The later split of `admission.rs` and `scripts.rs` was compared with its own parent in the same way.
 
 | Scenario, shortened to | Rows |
 |---|---:|

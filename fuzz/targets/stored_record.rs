@@ -50,6 +50,7 @@ fn write_seeds() {
             status: AdmissionStatus::Pending,
             bytes: transaction.bytes().clone(),
             conditions: None,
+            is_replicated: None,
         }),
         codec::encode(&BlockRecord::from(&**block)),
     ];

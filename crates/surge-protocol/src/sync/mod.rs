@@ -1,6 +1,6 @@
 //! Brings a node that is behind to its peers' tip, and decides what it may sign and answer.
 //!
-//! [`status`] decides whether its chain is current, and [`readiness`] what its problems permit. A
+//! [`status`] decides whether its chain is current, and [`surge_core::Readiness`] what its problems permit. A
 //! node that would replay for too long uses [`snapshot`] sync instead, and [`backfill`] then fetches
 //! the transaction data that it went without. If it is epochs behind, [`committees`] authenticates the
 //! snapshot, and [`history`] may fetch the [`links`] of the skipped blocks later.
