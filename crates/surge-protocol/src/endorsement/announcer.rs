@@ -2,6 +2,10 @@
 //!
 //! That is the tip. Under a minimum gap, it is the newest block whose producer has not equivocated: no pool
 //! votes for an equivocator's EBs, so the lane would otherwise stop until the next honest block.
+//!
+//! A node relays that block's follow-ups as soon as it has the evidence against every later block. It votes only
+//! for those that arrive Δ later, when all nodes relay them, as the equivocation wait requires. Evidence that is
+//! too old to flood can still split the votes, which only fails the EB. No rule of validity depends on this.
 
 use std::{sync::Arc, time::Duration};
 

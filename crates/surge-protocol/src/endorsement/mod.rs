@@ -108,6 +108,8 @@ pub(crate) struct Endorsement {
     pub download_wait: Duration,
     /// Whether the last certificate came after the end of its route.
     are_votes_polled: bool,
+    /// The smoothed age at which recent EBs were certified.
+    certification_delay: Duration,
     /// The node votes for no announcement whose slot began at or before this time.
     signing_floor: Timestamp,
     graph: AnnouncementGraph,
@@ -156,6 +158,7 @@ impl Endorsement {
             has_absent_voters: false,
             download_wait: Duration::ZERO,
             are_votes_polled: false,
+            certification_delay: Duration::ZERO,
             equivocations: EquivocationDetector::default(),
             traffic: TrafficModel::default(),
             live_branch: Vec::new(),
@@ -288,7 +291,11 @@ impl Endorsement {
             total_stake,
         });
         self.are_votes_polled = effects.now > entry.get_route_end(&self.limits);
-        self.certification_time += effects.now.duration_since(entry.time);
+        let age = effects.now.duration_since(entry.time);
+        // One withheld certificate must not slow the lane.
+        let sample = age.min(self.limits.validation_timeout);
+        self.certification_delay = (self.certification_delay * 7 + sample) / 8;
+        self.certification_time += age;
         self.certified_count += 1;
         self.is_dirty = true;
     }

@@ -18,6 +18,10 @@ use super::{
     voting::VoteState,
 };
 
+/// Under a gap, EBs are spaced so that about this many await their certificates, until the spacing reaches
+/// `polling_spacing`. `journal/equivocating-leaders.md` has the measurements.
+const MAX_UNCERTIFIED_EB_COUNT: u32 = 5;
+
 /// Everything that a producer needs from this component to announce an EB.
 #[derive(Clone, Debug)]
 pub(crate) struct AnnouncementPlan {
@@ -403,6 +407,11 @@ impl Endorsement {
             true => self.limits.polling_spacing,
             false => self.limits.announcement_spacing,
         };
+        // Slow certificates mean full links or dropped votes, and each EB's votes then cost several times more.
+        if parent.timing.has_gap() {
+            let delay_spacing = self.certification_delay / MAX_UNCERTIFIED_EB_COUNT;
+            spacing = spacing.max(delay_spacing.min(self.limits.polling_spacing));
+        }
         // An EB's signatures and messages cost every node as much as a hundred transactions, so the
         // slower the quorum, the longer a small EB's successor collects transactions.
         let parent_bytes = u64::from(parent.announcement.proposal.eb.bundle_bytes);

@@ -297,6 +297,36 @@ fn follow_ups_are_a_second_apart_while_certificates_need_polling() {
 }
 
 #[test]
+fn spacing_under_a_gap_grows_with_the_smoothed_certification_delay() {
+    let mut fixture = Fixture::with_stakes(&[1, 1], |genesis| genesis.set_min_gap(8));
+    // The single late certificate is followed by a timely one, so that no certificate needs polling.
+    let cases = [
+        (vec![900; 30], 2),
+        (vec![60_000, 300], 2),
+        (vec![1_800; 30], 4),
+        (vec![900; 30], 2),
+    ];
+    for (certificate_ages_ms, expected_slots) in cases {
+        for &age_ms in &certificate_ages_ms {
+            let id = fixture.announce_eb(None);
+            fixture.effects.now += Duration::from_millis(age_ms);
+            fixture.certify_eb(id);
+        }
+        let id = fixture.announce_eb(None);
+        let endorsement = &fixture.endorsement;
+        let parent = &endorsement.graph.entries[&id];
+        let spacing_slots = (2..)
+            .step_by(2)
+            .find(|slots| endorsement.is_successor_due(parent, parent.slot + slots));
+        assert_eq!(
+            spacing_slots,
+            Some(expected_slots),
+            "{certificate_ages_ms:?}"
+        );
+    }
+}
+
+#[test]
 fn eb_is_revalidated_if_a_confirmed_block_was_in_no_view() {
     for (is_job_running, has_conflict) in
         [(false, true), (true, true), (false, false), (true, false)]
