@@ -82,7 +82,15 @@ impl Behavior for LateData {
             * config.initial_timing.vote_deadline_ms
             / 1_000;
         let max_bytes = deadline_bytes * context.rng.random_range(DEADLINE_PERCENT_RANGE) / 100;
-        if unseen::extend_endorser_block(context, &Content::Padding, draft, max_bytes).is_some() {
+        let mut extended = draft.clone();
+        // A colluder that lags plans no EB. Under a gap, it leads often enough to announce follow-ups.
+        if !config.initial_timing.has_gap() {
+            unseen::insert_empty_endorser_block(context, &mut extended);
+        }
+        if unseen::extend_endorser_block(context, &Content::Padding, &mut extended, max_bytes)
+            .is_some()
+        {
+            *draft = extended;
             self.next_attack_time =
                 context.now + Duration::from_millis(config.initial_timing.vote_deadline_ms);
             context.count_action("unseen_eb");

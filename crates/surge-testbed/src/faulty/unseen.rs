@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use surge_consensus::{Bundle, EbData, ManifestEntry, VerifiedBundle};
+use surge_consensus::{
+    Bundle, CommittedEb, EbCommit, EbData, EbProposal, ManifestEntry, VerifiedBundle, budget,
+};
 use surge_crypto::{Hash32, ed25519};
 use surge_ledger::{
     Address, Coin, GenesisOutput, Slot, TEST_NETWORK_ID, TransactionBuilder, Value,
@@ -133,6 +135,42 @@ pub(super) fn build_bundles(
         })
     });
     Some((bundles.collect(), work))
+}
+
+/// Gives a block `draft` without an announcement an empty EB, whose parent is the last committed one.
+pub(super) fn insert_empty_endorser_block(context: &Context, draft: &mut Draft) -> Option<()> {
+    let Draft::Block {
+        header,
+        body,
+        data: data @ None,
+        ..
+    } = draft
+    else {
+        return None;
+    };
+    let (config, tip) = (&context.config, context.view.as_ref()?.tip());
+    let parent = match body.commits().last() {
+        Some(EbCommit { announcement, .. }) => {
+            let anchor = tip.get_anchor(&announcement.anchor)?;
+            Some(CommittedEb::new(config, anchor, announcement))
+        }
+        None => tip.last_committed_eb,
+    };
+    let (slot, parameters) = (header.slot, tip.praos.get_parameters(config, header.slot));
+    let byte_state = parent.map(|eb| (eb.slot, eb.budget_level));
+    let work_state = parent.and_then(|eb| Some((eb.slot, eb.work_level?)));
+    let empty_data = EbData::new(Vec::new(), Vec::new());
+    let eb = empty_data.get_reference();
+    header.proposal = Some(EbProposal {
+        eb,
+        budget_level: budget::get_available_bytes(config, parameters, byte_state, slot)
+            .checked_sub(eb.referenced_bytes())?,
+        work_level: budget::get_available_work(config, parameters, work_state, slot),
+        replaces: None,
+        valid_until: None,
+    });
+    (header.eb_tip, *data) = (parent.map(|eb| eb.id), Some(Arc::new(empty_data)));
+    Some(())
 }
 
 /// Appends up to `max_bytes` of unseen bundles to the EB of `draft`, as far as its budgets allow.

@@ -155,20 +155,16 @@ fn costly_transactions_and_blocks_cost_no_leader_slot() {
 }
 
 /// Lets two of ten pools spam and send late data, and asserts that honest clients keep their latency.
-fn run_link_attack(network: &str, duration_s: u32, check_run: impl Fn(&Run)) {
+fn run_link_attack(network: &str, duration_s: u32) -> Run {
     let faults = describe_fault("late_data", 8..10, 0..duration_s)
         + &describe_fault("spam", 8..10, 0..duration_s);
-    // An attacker that lags in all its slots announces no EB, so each seed is checked until one has.
-    let mut runs = (0..5).map(|seed| Run::with_seed(&format!("{network}{faults}"), seed));
-    let run = runs.find(|run| {
-        run.assert_counted("faulty_actions_total", Some("spam_bundle"));
-        assert_eq!(run.report.load.refused_count, 0);
-        let p99_s = run.report.load.latency_s.p99.unwrap();
-        assert!(p99_s <= 40.0, "{p99_s}");
-        check_run(run);
-        (run.simulation.metrics).get_labeled_sum("faulty_actions_total", "unseen_eb") > 0
-    });
-    assert!(run.is_some(), "no attacker has announced unseen data");
+    let run = Run::new(&format!("{network}{faults}"));
+    run.assert_counted("faulty_actions_total", Some("spam_bundle"));
+    run.assert_counted("faulty_actions_total", Some("unseen_eb"));
+    assert_eq!(run.report.load.refused_count, 0);
+    let p99_s = run.report.load.latency_s.p99.unwrap();
+    assert!(p99_s <= 40.0, "{p99_s}");
+    run
 }
 
 /// A tenth of the full scale: honest traffic takes two thirds of 1 Mb/s links, and spam offers more than all.
@@ -183,7 +179,7 @@ fn honest_clients_keep_their_latency_while_slow_links_are_attacked() {
         trader_count = 100
         phases = [{ duration_s = 150, tx_per_s = 9, size_bytes = 6000, entry_nodes = [0, 1, 2, 3, 4, 5, 6, 7] }]
     ";
-    run_link_attack(network, 150, |_| {});
+    run_link_attack(network, 150);
 }
 
 /// A fifth of the full scale. The spam alone would fill the links.
@@ -199,7 +195,7 @@ fn honest_clients_keep_their_latency_while_a_fifth_of_the_stake_spams_and_sends_
         trader_count = 100
         phases = [{ duration_s = 120, tx_per_s = 22, size_bytes = 6000, entry_nodes = [0, 1, 2, 3, 4, 5, 6, 7] }]
     ";
-    run_link_attack(network, 120, assert_spam_is_limited);
+    assert_spam_is_limited(&run_link_attack(network, 120));
 }
 
 fn assert_spam_is_limited(run: &Run) {
