@@ -232,3 +232,16 @@ are why 600 machines were not tried.
 
 **The question.** Emulated links and killed processes keep the page cache and have no real packets. With 10 Mb/s caps outside the process, an MTU of 1,500 and a power loss on every machine
 that drops unsynced writes, does this code keep every promise and land the surge again? Twelve machines of 4 cores run `scenarios/full-size/power-loss.toml`, each with its share of the load.
+
+**The run** took 5 core-hours, at `017e3858` with the parallel search of a write set's inputs. **Every promise held**, and all nodes had converged 2 s after they were started again. Nothing that was admitted expired.
+
+| Period | p50 | p99 | Missed |
+|---|---:|---:|---:|
+| 90 s without faults | 2.16 s | 3.62 s | 0 of 180,259 |
+| From 57 s after the return | 2.19 s | 4.02 s | 0 of 139,352 |
+| The whole run | 2.37 s | 26.8 s | **3,855 of 480,000** |
+
+Δ was 0.24 s, and the busiest node sent 6.3 Mb/s and used 0.43 cores and 238 MiB. The load generators lost their power too, and then sent the rows of the outage at once. The p99 was below 5 s again 40 s after the return.
+
+**Three nodes refused rows**, from 7 to 27 s after the return, although the links drained that burst within 45 s. Their windows were about 35 kB then, and those of four other nodes 77 to 98 kB. A node bounds its queue by its own
+window, so those with a small window and a large load reached their limit while the network had room. Five more nodes had windows as small, and less load. This is open.
