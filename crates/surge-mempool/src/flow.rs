@@ -29,6 +29,8 @@ pub(super) struct Measurements<'a> {
     pub selection_horizon: Timestamp,
     /// The time since the admission of the oldest queued transaction outside the backlog.
     pub queue_age: Duration,
+    /// The same for those with an ancestor in the backlog, if there is one.
+    pub dependent_age: Option<Duration>,
     /// Size of the node's transactions, relative to that of its bundles.
     pub compression_ratio: f64,
     pub has_stake: bool,
@@ -95,6 +97,7 @@ impl AdmissionController {
         let queue = QueueState {
             drain_time: self.compute_drain_time(sizes, QueueClass::New),
             age: self.queue_age,
+            dependent_age: measurements.dependent_age,
         };
         let ratio = measurements.compression_ratio;
         (self.pacer).refill_allowances(&self.lane, interval, sizes, queue, ratio);

@@ -24,7 +24,8 @@ pub(super) const SPARE_DIVISOR: u32 = 8;
 /// The lowest gain that this node's own link and workers can cause. Offers are only claims, and
 /// nodes see different amounts of them.
 const MIN_HOST_GAIN: f64 = 0.7;
-/// The backlog of an outage fills the capacity only at a lag of three eighths of the certification delay.
+/// A backlog whose dependents have waited for [`MAX_WAIT`] fills the capacity only at a lag of three
+/// eighths of the certification delay.
 const BACKLOG_GAIN_MARGIN: f64 = 0.45;
 
 /// What other components have measured of this node's load.
@@ -323,7 +324,10 @@ impl LaneMonitor {
 
     /// Returns the parts of the base rate that new transactions, and the backlog of an outage, may fill.
     /// The backlog yields before a link is congested, so that new transactions still leave at once.
-    pub fn compute_gains(&self) -> [f64; 2] {
+    ///
+    /// Nodes see different congestion, and their shares compound that difference. So the backlog's gain
+    /// rises with `dependent_age`, the time for which a client has waited for it, up to the other gain.
+    pub fn compute_gains(&self, dependent_age: Option<Duration>) -> [f64; 2] {
         let (delay, spare) = (
             self.limits.certification_delay,
             1.0 / f64::from(SPARE_DIVISOR),
@@ -340,7 +344,16 @@ impl LaneMonitor {
             (lag_gain - BACKLOG_GAIN_MARGIN).min(1.4 - 0.75 * host_fraction),
         ];
         // Only new bundles can show that the lag has ended.
-        gains.map(|gain| gain.max(spare * f64::from(!self.is_paused())))
+        let min_gain = spare * f64::from(!self.is_paused());
+        let [gain, backlog_gain] = gains.map(|gain| gain.max(min_gain));
+        if self.is_paused() {
+            return [gain, backlog_gain];
+        }
+        let offset = dependent_age.map_or(-2.0 * spare, |age| age.div_duration_f64(MAX_WAIT) - 1.0);
+        [
+            gain,
+            (backlog_gain + offset).clamp(min_gain, gain.max(backlog_gain)),
+        ]
     }
 
     /// Returns whether the network holds almost no bundles, with or without a quorum.

@@ -239,6 +239,7 @@ impl Mempool {
             sizes: &Default::default(),
             selection_horizon: Timestamp::default(),
             queue_age: Duration::ZERO,
+            dependent_age: None,
             compression_ratio: 1.0,
             has_stake: false,
             is_synced: false,
@@ -460,13 +461,17 @@ impl Mempool {
             );
             self.flow.log_estimates(sizes, effects.get_slowdown());
         }
+        let get_queue_age = |class| {
+            let head = self.local.get_queue_head(QueueOrder::Age(class))?;
+            Some(self.get_age(effects.now(), head))
+        };
         let measurements = Measurements {
             views: &self.views,
             sizes,
             selection_horizon: self.pool.selection_horizon(),
             compression_ratio: self.bundler.compression.get_ratio().unwrap_or(1.0),
-            queue_age: (self.local.get_queue_head(QueueOrder::Age(QueueClass::New)))
-                .map_or(Duration::ZERO, |entry| self.get_age(effects.now(), entry)),
+            queue_age: get_queue_age(QueueClass::New).unwrap_or_default(),
+            dependent_age: get_queue_age(QueueClass::Dependent),
             has_stake: self.bundler.has_stake,
             is_synced: effects.readiness().may_report_chain(),
         };

@@ -37,6 +37,8 @@ pub(super) struct QueueState {
     pub drain_time: Duration,
     /// The time since the admission of the oldest.
     pub age: Duration,
+    /// That of the oldest transaction with an ancestor in the backlog, if there is one.
+    pub dependent_age: Option<Duration>,
 }
 
 /// The node's transactions in one EB.
@@ -191,7 +193,7 @@ impl ReleasePacer {
             true => self.max_bytes_per_s / 3.0,
             false => self.max_bytes_per_s,
         };
-        let gains = lane.compute_gains();
+        let gains = lane.compute_gains(queue.dependent_age);
         // Only an EB can raise a share or show that the quorum has returned, and it needs bundles.
         let min_bytes_per_s = sizes.count_queued_bytes() as f64 / MAX_BURST_WAIT.as_secs_f64()
             * f64::from(lane.is_network_empty());
