@@ -29,8 +29,8 @@ pub(super) struct Measurements<'a> {
     pub selection_horizon: Timestamp,
     /// The time since the admission of the oldest queued transaction outside the backlog.
     pub queue_age: Duration,
-    /// The same for those with an ancestor in the backlog, if there is one.
-    pub dependent_age: Option<Duration>,
+    /// The same for those with an ancestor in the backlog.
+    pub dependent_age: Duration,
     /// Size of the node's transactions, relative to that of its bundles.
     pub compression_ratio: f64,
     pub has_stake: bool,

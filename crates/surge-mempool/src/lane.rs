@@ -24,8 +24,7 @@ pub(super) const SPARE_DIVISOR: u32 = 8;
 /// The lowest gain that this node's own link and workers can cause. Offers are only claims, and
 /// nodes see different amounts of them.
 const MIN_HOST_GAIN: f64 = 0.7;
-/// A backlog whose dependents have waited for [`MAX_WAIT`] fills the capacity only at a lag of three
-/// eighths of the certification delay.
+/// The backlog of an outage fills the capacity only at a lag of three eighths of the certification delay.
 const BACKLOG_GAIN_MARGIN: f64 = 0.45;
 
 /// What other components have measured of this node's load.
@@ -324,10 +323,9 @@ impl LaneMonitor {
 
     /// Returns the parts of the base rate that new transactions, and the backlog of an outage, may fill.
     /// The backlog yields before a link is congested, so that new transactions still leave at once.
-    ///
-    /// Nodes see different congestion, and their shares compound that difference. So the backlog's gain
-    /// rises with `dependent_age`, the time for which a client has waited for it, up to the other gain.
-    pub fn compute_gains(&self, dependent_age: Option<Duration>) -> [f64; 2] {
+    /// That ends once a dependent has waited for `dependent_age` > [`MAX_WAIT`], because the congestion
+    /// may be this node's alone, which its release cannot reduce.
+    pub fn compute_gains(&self, dependent_age: Duration) -> [f64; 2] {
         let (delay, spare) = (
             self.limits.certification_delay,
             1.0 / f64::from(SPARE_DIVISOR),
@@ -339,21 +337,13 @@ impl LaneMonitor {
             _ => 2.0 * (1.0 - self.get_network_wait().div_duration_f64(delay)),
         };
         let host_fraction = self.get_host_wait().div_duration_f64(TARGET_WAIT);
+        let min_host_gain = MIN_HOST_GAIN * f64::from(dependent_age > MAX_WAIT);
         let gains = [
             lag_gain.min((1.0 + spare * (2.0 - host_fraction)).max(MIN_HOST_GAIN)),
-            (lag_gain - BACKLOG_GAIN_MARGIN).min(1.4 - 0.75 * host_fraction),
+            (lag_gain - BACKLOG_GAIN_MARGIN).min((1.4 - 0.75 * host_fraction).max(min_host_gain)),
         ];
         // Only new bundles can show that the lag has ended.
-        let min_gain = spare * f64::from(!self.is_paused());
-        let [gain, backlog_gain] = gains.map(|gain| gain.max(min_gain));
-        if self.is_paused() {
-            return [gain, backlog_gain];
-        }
-        let offset = dependent_age.map_or(-2.0 * spare, |age| age.div_duration_f64(MAX_WAIT) - 1.0);
-        [
-            gain,
-            (backlog_gain + offset).clamp(min_gain, gain.max(backlog_gain)),
-        ]
+        gains.map(|gain| gain.max(spare * f64::from(!self.is_paused())))
     }
 
     /// Returns whether the network holds almost no bundles, with or without a quorum.

@@ -239,7 +239,7 @@ impl Mempool {
             sizes: &Default::default(),
             selection_horizon: Timestamp::default(),
             queue_age: Duration::ZERO,
-            dependent_age: None,
+            dependent_age: Duration::ZERO,
             compression_ratio: 1.0,
             has_stake: false,
             is_synced: false,
@@ -462,15 +462,15 @@ impl Mempool {
             self.flow.log_estimates(sizes, effects.get_slowdown());
         }
         let get_queue_age = |class| {
-            let head = self.local.get_queue_head(QueueOrder::Age(class))?;
-            Some(self.get_age(effects.now(), head))
+            (self.local.get_queue_head(QueueOrder::Age(class)))
+                .map_or(Duration::ZERO, |entry| self.get_age(effects.now(), entry))
         };
         let measurements = Measurements {
             views: &self.views,
             sizes,
             selection_horizon: self.pool.selection_horizon(),
             compression_ratio: self.bundler.compression.get_ratio().unwrap_or(1.0),
-            queue_age: get_queue_age(QueueClass::New).unwrap_or_default(),
+            queue_age: get_queue_age(QueueClass::New),
             dependent_age: get_queue_age(QueueClass::Dependent),
             has_stake: self.bundler.has_stake,
             is_synced: effects.readiness().may_report_chain(),

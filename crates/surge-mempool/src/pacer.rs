@@ -37,8 +37,8 @@ pub(super) struct QueueState {
     pub drain_time: Duration,
     /// The time since the admission of the oldest.
     pub age: Duration,
-    /// That of the oldest transaction with an ancestor in the backlog, if there is one.
-    pub dependent_age: Option<Duration>,
+    /// That of the oldest transaction with an ancestor in the backlog.
+    pub dependent_age: Duration,
 }
 
 /// The node's transactions in one EB.

@@ -62,6 +62,35 @@ fn the_backlog_drains_behind_new_transactions_and_each_is_bundled_once() {
 }
 
 #[test]
+fn a_node_whose_own_link_stays_congested_releases_the_dependents_of_its_backlog() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    let backlog = fill_backlog(&mut node);
+    end_outage(&mut node);
+    node.load.download_backlog_bytes = 2 * SLOW_BYTES_PER_S;
+    let children = Vec::from_iter(
+        backlog[300..]
+            .iter()
+            .map(|parent| network.create_child(parent)),
+    );
+    for child in &children {
+        node.submit_transaction(child).unwrap();
+    }
+    let deadline = node.effects.now + Duration::from_secs(90);
+    while node.effects.now < deadline {
+        node.advance_seconds(2);
+        if node.select_endorser_block(u64::MAX).is_some() {
+            node.commit_pool();
+        }
+    }
+    let sealed_ids = node.get_sealed_ids();
+    let is_sealed = |child: &&Transaction| sealed_ids.contains(&child.id());
+    // The lowest gain would release about 110.
+    let sealed_count = children.iter().filter(is_sealed).count();
+    assert!(sealed_count > 140, "{sealed_count} children");
+}
+
+#[test]
 fn an_outage_leaves_returning_voters_little_to_download() {
     let mut node = TestNode::new(&create_slow_network());
     node.load.checkpoint_age = Duration::from_secs(60);
