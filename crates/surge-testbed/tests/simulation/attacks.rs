@@ -74,7 +74,7 @@ fn late_equivocation_with_withheld_certificates_splits_no_vote() {
     run.assert_all_landed();
 }
 
-/// The few traders spend the outputs of the equivocators' bodies, which an EB of an earlier anchor must not do.
+/// The dependency chains spend outputs of the equivocators' bodies, which an EB of an earlier anchor must not do.
 /// `Run::new` fails on an invalid EB and on a split vote.
 #[test]
 fn previous_producer_announces_while_the_tip_has_equivocated() {
@@ -87,10 +87,11 @@ fn previous_producer_announces_while_the_tip_has_equivocated() {
         [network]
         node_count = 10
         [load]
-        trader_count = 10
+        trader_count = 100
+        market_count = 4
         phases = [
-            { duration_s = 60, tx_per_s = 20, size_bytes = 3000 },
-            { start_s = 0, duration_s = 60, tx_per_s = 3, fee_multiplier = 3.5 },
+            { duration_s = 60, tx_per_s = 30, size_bytes = 3000, mix = { transfer = 1, chain = 1 } },
+            { start_s = 0, duration_s = 60, tx_per_s = 3, fee_multiplier = 3.5, mix = { chain = 1 } },
         ]
     ";
     let fault = describe_fault("equivocate", 8..10, 0..60);
