@@ -62,6 +62,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | [saturation](saturation.md) | A node refuses a load that exceeds the byte budget, although no link is congested. | Superseded by [congestion-control](congestion-control.md) |
 | [sealing](sealing.md) | A bundle waits for a denial of its claim only after a recent denial, and a transaction goes to the peer that seals next. | Current |
 | [lane-pipeline](lane-pipeline.md) | Under a gap, the new producer continues its predecessor's EBs. A vote waits Δ, and a manifest follows its announcement's flood. | Current |
+| [equivocating-leaders](equivocating-leaders.md) | Under a gap, the previous producer announces while the tip's has equivocated, and EBs are further apart while certificates are slow. | Current |
 | [urgent-path](urgent-path.md) | EBs leave the highest fees to bodies, which carry them also while their producer awaits an EB. | Current |
 | [selection](selection.md) | Only transactions that still wait after 3 s are examined, and are indexed by the output that they lack. | Current |
 | [transaction-states](transaction-states.md) | One table and one revalidation function decide the state of every transaction. | Current |

@@ -41,7 +41,7 @@ its test showed that the child's own bytes were missing. We also estimated the c
 - **After an interval of over 2.3 s, the urgent load exceeds one body.** The lowest fee levels, which here are liquidations, then miss that block: one interval of 3 s gave a p99 of 4.9 s in a run of 50 s.
   Keeping the oldest would let a higher fee wait longer, and was not built.
 - **Consecutive faulty leaders stop the lane.** Only the tip's producer announces, so a run of equivocators certifies nothing: twice about 15 s on 600 processes. Under `late_release`, such runs give liquidations a p99 of 8.7 s.
-  The previous producer could resume while the tip's has equivocated or is silent. That needs a longer life for its follow-ups, and a bound on how long it can hold up an honest successor. A leader that announces withheld data would defeat it. Not built.
+  The previous producer could resume while the tip's has equivocated or is silent. That needs a longer life for its follow-ups, and a bound on how long it can hold up an honest successor. A leader that announces withheld data would defeat it. [Built later](equivocating-leaders.md), for equivocators.
 - **Starved machines own the real tail.** In a run in which other tenants took up to 59% of a machine, the p99 was 9.4 s, and 6.2 s for payments at the 570 fastest nodes.
 - **After an outage of 45 s**, 2 of 6,946 admitted orders were neither settled nor cancelled. Two cancellations ended with the answer 400, which the testbed's trader retries for only 5 s. We did not confirm that these were the same orders.
 
@@ -57,4 +57,4 @@ A producer now leaves the time for 250 kB of its link between two EBs that are n
 | **250 kB** | 6.2-11.3 s | 49.7-49.9% |
 | 375 kB | 7.0-13.8 s | 46.3-48.0% |
 
-The bound is not monotonic in the spacing, so that scenario's margin may be partly chance. Untried: a longer spacing while links of 10 Mb/s are full.
+The bound is not monotonic in the spacing, so that scenario's margin may be partly chance. The spacing on 10 Mb/s [follows the delay of certificates](equivocating-leaders.md#two-changes).
