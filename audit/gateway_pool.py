@@ -157,6 +157,8 @@ class PoolFaults:
     def inject_old_disk(self, member: Node) -> Iterator[None]:
         backup = member.data_directory.with_name("backup")
         with self.inject_kill(member):
+            # After an empty disk, the member may have been killed before it created the directory.
+            member.data_directory.mkdir(exist_ok=True)
             shutil.copytree(member.data_directory, backup)
         self.wait_for_members()
         yield

@@ -158,12 +158,14 @@ def main() -> None:
     parser.add_argument(
         "--old-binary", type=Path, help="the release that starts and resets the chain"
     )
+    parser.add_argument("--first-port", type=int, default=27_000)
     arguments = parser.parse_args()
+    options = [*DEVNET_OPTIONS, f"--first-port={arguments.first_port}"]
     binary = arguments.binary.resolve()
     first_binary = (arguments.old_binary or binary).resolve()
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = Path(temporary_directory) / "devnet"
-        with start_devnet(first_binary, directory, DEVNET_OPTIONS) as (nodes, faucet):
+        with start_devnet(first_binary, directory, options) as (nodes, faucet):
             Drill(binary, directory, nodes, faucet).run()
 
 

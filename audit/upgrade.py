@@ -144,8 +144,9 @@ def main() -> int:
     parser.add_argument("old_binary", type=Path, help="the surge executable of the release")
     parser.add_argument("new_binary", type=Path)
     parser.add_argument("output_directory", type=Path, help="must not exist")
+    parser.add_argument("--first-port", type=int, default=27_000)
     arguments = parser.parse_args()
-    options = [f"--epoch-length-slots={EPOCH_LENGTH_SLOTS}"]
+    options = [f"--epoch-length-slots={EPOCH_LENGTH_SLOTS}", f"--first-port={arguments.first_port}"]
     old_binary, directory = arguments.old_binary.resolve(), arguments.output_directory
     phases = (restart_nodes, activate_version, activate_timing, replay_history)
     with start_audit(old_binary, directory, True, options, create_devnet=create_devnet) as audit:
