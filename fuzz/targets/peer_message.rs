@@ -1,4 +1,8 @@
 //! Decodes a sequence of peer messages, and delivers it to a synced node with one pending EB.
+//!
+//! The test `wire_format` writes every message variant into `MESSAGE_CORPUS_DIRECTORY`. Set that to
+//! the absolute path of `fuzz/corpus/peer_message` to seed this target. The other targets seed
+//! themselves.
 #![no_main]
 
 #[allow(dead_code)]

@@ -6,7 +6,7 @@
 //! 2. [`compress_symbols`] range-codes what remains: CBOR heads, numbers and markers.
 //!
 //! Decoding needs the shared strings, but no other state. Its result is part of the validity rules, so
-//! the format of a released protocol version never changes. `docs/codec.md` specifies it.
+//! the format of a released protocol version never changes. `syntax.rs` and `entropy` define it.
 // A panic on a peer's input would stop every node at once.
 #![cfg_attr(
     not(test),

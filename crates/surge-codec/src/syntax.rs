@@ -2,6 +2,11 @@
 //!
 //! The symbols of a transaction are its bytes, except that a marker and its operands replace the
 //! content of each string of at least [`MIN_LONG_STRING_BYTES`].
+//!
+//! A literal of 28, 32 or 64 bytes is the next of `random_literals`, and any other the next of
+//! `other_literals`, which may be a conforming Zstandard frame. An address has 29 or 57 bytes. The
+//! indexes of hashes cover the first 32 keys, and the first 32 scripts and datums, of the
+//! witnesses.
 
 pub const MIN_LONG_STRING_BYTES: u64 = 8;
 pub const CREDENTIAL_BYTES: usize = 28;

@@ -1,6 +1,10 @@
 //! The byte and work budgets: token buckets that run along the endorser block chain, and limit how
 //! fast certified data can outgrow the links and the CPUs. Voters enforce them; blocks only record
 //! their levels.
+//!
+//! An EB pays for its manifest, and for the whole of each bundle that neither an ancestor nor a
+//! replaced, certified branch references. The payment that its `budget_level` implies has the same
+//! bound, so a producer cannot empty the bucket by declaring a low level.
 
 use surge_ledger::{Slot, Work};
 

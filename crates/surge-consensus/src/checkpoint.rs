@@ -19,6 +19,12 @@
 //! Two quorums share 50% of the stake. While less than that is faulty, every certificate has an
 //! honest signer, who checked that the source is justified and that the target descends from it.
 //! One certificate therefore proves its conclusion without the chain of links before it.
+//!
+//! A link that may not name a new block justifies its source's block again and *renews* the newest
+//! nomination. A target lies at most one epoch past the confirmed block, because forks can disagree
+//! about later committees. Confirmation thus catches up by one epoch in two rounds. Protocol
+//! version 1 has no nominations: over 25% of stake that wins one fork of `confirmation_depth` + 1
+//! blocks can revert any number of unconfirmed blocks there.
 
 use std::cmp;
 

@@ -17,6 +17,34 @@ pub enum ChainRule {
     /// CIP-164: only the direct successor of the announcing block commits its endorser block.
     Cip164,
     /// Endorser blocks form a chain of their own, and any later ranking block commits a prefix.
+    ///
+    /// It keeps the committee, the quorum, the signatures and the announcement window of CIP-164.
+    /// Each difference is safe for this reason:
+    ///
+    /// - An EB lists bundles and bitmaps. A bundle's hash covers its transactions with their
+    ///   witnesses.
+    /// - An EB builds on uncommitted ones. Its id covers the anchor and the parent, and so fixes
+    ///   the state on which it is valid.
+    /// - Any later block may commit it. The anchor must be on that chain, and no block since may
+    ///   have spent one of its inputs.
+    /// - Follow-ups are signed under the anchor's election, have a fixed slot and get the same
+    ///   equivocation wait. A producer can have the same data validated again only once in 4 s.
+    /// - A vote follows an echo certificate or a wait from the receipt, not from the slot.
+    ///   `endorsement/wait.rs` in `surge-protocol` has the argument.
+    /// - A block commits an EB as soon as it is certified, and may also have transactions.
+    ///   Execution is deferred, so neither adds to Δ.
+    /// - A block commits several EBs. The burst limit bounds withheld data by 12 MB, CIP-164's EB
+    ///   size, plus a rate below the link's goodput.
+    /// - A commit may cross an epoch boundary. The anchor's committee and parameters apply, and
+    ///   stake changes are valid only in ranking blocks.
+    /// - Zero withdrawals are valid without their accounts. They move nothing and need their
+    ///   witness or script, and each voter checks the accounts in the anchor's state.
+    /// - Reuse credit needs a certificate, which proves that a quorum holds the bundles.
+    /// - A lagging node applies a write set, whose hashes each voter has checked. CIP-164 does not
+    ///   validate a certified EB again either.
+    /// - A snapshot's block is finalized, so 75% of stake has executed it and signed its state
+    ///   hash.
+    /// - A checkpoint overrides chain length only for a block that honest pools already weight.
     #[default]
     Pipelined,
 }

@@ -3,6 +3,22 @@
 //! An era's id replaces the genesis hash in the signatures of headers, announcements and votes. So
 //! nothing that was signed in one era counts in another, and the named block is the only link
 //! between them. Era 0 begins at the genesis, and its id is the genesis hash.
+//!
+//! The rules are:
+//!
+//! - A statement has the previous era's id, a first slot, and the hash, height, slot, stake
+//!   snapshot and state hash of a block of any earlier era. Its hash is the new era's id.
+//! - 75% of that block's committee sign it. A node signs and answers nothing until it has verified
+//!   them against the block's header, and the state hash by executing the block.
+//! - Headers and follow-ups use the era of their slot. The first block of an era extends the named
+//!   block.
+//! - EB certificates use the era of the committing block's slot, so no new block commits an EB that
+//!   may be lost. Votes and handshakes use the current era. Bundles and transactions use none.
+//! - The named block is the era's checkpoint of round 0. It and its ancestors are confirmed at any
+//!   depth.
+//!
+//! `tests/checkpoint_model/restart.rs` checks these rules with lost disks, lost records and
+//! repeated restarts.
 
 use std::{iter, sync::Arc};
 

@@ -1,5 +1,11 @@
 //! The block rate, the delay bounds and the deadlines that pools can change at an epoch boundary,
 //! and the constraints that keep the security bounds of `docs/security.md`.
+//!
+//! The active slot coefficient f is 1 / (`slots_per_block` − `min_gap_slots` + 1).
+//! `security_parameter` must be at least 4,320 + 1,920 × (`min_gap_slots` − 1) × f. An epoch must
+//! last 3 × `confirmation_depth` block intervals plus three checkpoint rounds, the time in which
+//! its first block is confirmed. A block has the timing of its epoch, and an announcement that of
+//! its anchor.
 
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};

@@ -2,6 +2,10 @@
 //!
 //! Signed history keeps the rules of its version, so the values of a released version never change.
 //! Code tests a field of [`Rules`], and never compares version numbers.
+//!
+//! Version 1 decodes unusual encodings differently from Conway. Before a chain activates version 2,
+//! funds must move away from keys of small order and from native scripts with surplus array
+//! elements.
 
 use crate::{Language, ProtocolVersion, UnsupportedFeature};
 

@@ -1,6 +1,8 @@
 //! The deterministic cost of a transaction, which bounds CPU time as its size bounds bandwidth.
 //!
 //! The prices are consensus rules. `benches/work.rs` compares them with measured times.
+//!
+//! The minimum fee is the larger of Cardano's and `fee_per_byte` × work / `work_per_fee_byte`.
 #![expect(
     clippy::arithmetic_side_effects,
     reason = "each price is below 2^22, and the size of a transaction bounds each count"

@@ -1,4 +1,8 @@
 //! Decides whether a submitted transaction becomes pending.
+//!
+//! A transaction whose TTL is too short for an EB is admitted if ranking blocks can carry the whole
+//! load, or if it is urgent and they can carry all that are. Otherwise the refusal names a TTL that
+//! would be accepted.
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,4 +1,8 @@
 //! Refuses a transaction that no order of blocks can apply together with its pending ancestors.
+//!
+//! Certificates and withdrawals are checked after those of the ancestors, so a child can delegate
+//! an account that its parent registers. Unrelated transactions are checked independently: two can
+//! register one account, and the loser expires with the winner's block.
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;

@@ -4,6 +4,8 @@
 //! a transaction, it sends a short key toward the root. The first node at which two claims of one
 //! key meet denies the later one. Claims are advisory: silence grants a claim, and a denial only
 //! delays bundling, so a faulty node on the path cannot censor.
+//!
+//! Such a node can add 3 s, or 10 s and more on congested links, or let duplicates through.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -5,6 +5,11 @@
 //! confirmed or finally expired. Beyond their share of the disk, the node deletes the bytes of
 //! those that confirmed history has left undecided. Their summaries, which their records keep for a
 //! restart, can still make them final.
+//!
+//! If the index of those summaries is full too, the transaction stays expired without `final`,
+//! unless it lands or is admitted again. A record of about 200 B can retain a blob file that is
+//! mostly obsolete, so by estimate a full index can occupy 1.5 GB in the store, and as much in the
+//! replica.
 
 use std::{cmp::Reverse, time::Duration};
 

@@ -1,4 +1,8 @@
 //! Reports transactions as expired, and determines when an expiry is final.
+//!
+//! An expiry is final once a confirmed block spends one of the inputs or has reached the TTL, or
+//! once an ancestor's expiry is final. Any other broken rule may be met again, so it makes nothing
+//! final. Until then the transaction can still land, and is pending again once it is valid.
 
 use std::{
     collections::{BTreeMap, VecDeque},

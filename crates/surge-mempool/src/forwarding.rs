@@ -1,5 +1,8 @@
 //! A node without stake, or a pool near its limit as an origin, submits its transactions to the pools
 //! among its peers. It stays responsible, and sends again whatever no bundle carries in time.
+//!
+//! Forwarded transactions are paced by the sender's release rate and by refusals, not by the
+//! receiver's queue.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

@@ -1,6 +1,9 @@
 //! Decides from the reports of peers whether the quorum is short of CPU time.
 //!
 //! A slow quorum and a lost one both stop certifying, but only the former has less capacity.
+//!
+//! Hosts are also busy while nodes restart, so reports count for nothing while checkpoints have
+//! stopped too.
 
 use std::collections::{BTreeMap, BTreeSet};
 

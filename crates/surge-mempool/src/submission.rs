@@ -1,4 +1,8 @@
 //! Takes a client's submission to its admission or its postponement, and answers it.
+//!
+//! Every refusal that depends on the chain or the load follows a lookup of the id, so a confirmed
+//! transaction is accepted whichever rule it breaks now. A node that cannot vouch for a refusal
+//! answers that it is unavailable instead.
 
 use std::sync::Arc;
 

@@ -1,4 +1,10 @@
 //! A consistent copy of a running node's store, as one stream of checksummed frames.
+//!
+//! It holds the store as of the request, without the unconfirmed blocks that lack data, and the
+//! history index. It has no keys. A restore checks every frame, the genesis hash, the state hash
+//! and a checksum of the stream, which detects damage but not forgery. A backup of an earlier
+//! release lacks that checksum, so its indexes are checked for completeness and its spends are
+//! derived again.
 
 mod complete_blocks;
 mod table_copy;

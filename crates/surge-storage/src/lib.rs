@@ -14,6 +14,16 @@
 //! One write is one atomic batch, so a block and its effects become visible together. Objects are
 //! checked against their hashes, the ledger's summary against the state hash, and all else against
 //! checksums.
+//!
+//! The directory may also hold:
+//!
+//! | Entry | Content |
+//! |---|---|
+//! | `store/snapshot` | The chunks of a snapshot, until its import. It may be deleted while the node is stopped |
+//! | `store/provisional-order` | The heights whose outputs had no known order when format 2 was migrated |
+//! | `signatures` | A ring of the newest signed messages, which the store gets later |
+//! | `history` | The history index. It may be deleted, but a pruned node cannot rebuild its older part |
+//! | `*.discarded`, `*.corrupt` | What a restart of the chain or damage has set aside. The node neither reads nor deletes them |
 
 mod admission_pages;
 mod backup;

@@ -6,6 +6,10 @@
 //! Nothing that the older program reads changes until the new runs are durable and match the state
 //! hash. So after a failure that program still starts, and this one repeats the migration. The format
 //! file is replaced next, then the manifest, and the old data is deleted last.
+//!
+//! The migration needs 128 MiB of free space, plus 68 B per confirmed transaction, plus four times
+//! the stored deltas and the snapshot file. With less it refuses before any change, and names the
+//! amount.
 
 use std::fs::{self, File};
 use std::io::BufReader;

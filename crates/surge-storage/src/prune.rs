@@ -1,5 +1,9 @@
 //! Deletes the bodies, manifests and bundles of old blocks. Headers and indexes stay, so every
 //! transaction keeps its status and its position.
+//!
+//! Data stays for another 310 s of the chain, because a later block can reference the same bundle.
+//! The bodies of the current and the previous epoch stay too, so that a peer can replay a quiet
+//! chain. If there is a history index, a block is pruned only once that index has it in a table.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};

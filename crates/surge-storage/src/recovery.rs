@@ -1,4 +1,14 @@
 //! Opens a data directory: checks the store, reads the node's state and replaces what is corrupt.
+//!
+//! | Failure | Reaction |
+//! |---|---|
+//! | A full disk or a failed write | Retries, and acknowledges nothing. With space again, reopens the store and repeats the unsynced writes |
+//! | A failed read of a record | Answers 503 or repeats the read. It never takes the record for absent |
+//! | A failed read of the UTxO set | Retries for a second, then exits and leaves the store as it is |
+//! | A damaged UTxO set | Marks the store as corrupt and exits, because "absent" would be a wrong verdict |
+//! | A damaged index, ledger state or journal | Sets the store aside, keeps what the replica has, and fetches the chain again |
+//! | A damaged replica or history index | Sets it aside and rebuilds it |
+//! | A damaged body, manifest or bundle | Reads it as missing, and fetches it again |
 
 use std::path::Path;
 use std::sync::Arc;

@@ -1,4 +1,8 @@
 //! Reads CSV files with a header, with errors that name the line, the column and the value.
+//!
+//! The delimiter may be a comma, a semicolon or a tab, and lines above the header are skipped.
+//! `1,5` is 1.5 unless the delimiter is a comma. An integer `1.000` and any `1,000` are ambiguous
+//! and refused.
 
 use std::{fs, path::Path};
 

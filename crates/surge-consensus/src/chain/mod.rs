@@ -3,6 +3,22 @@
 //! A block passes [`adopt_block`], which verifies its certificates, and then [`execute_block`].
 //! If execution is deferred, the first step alone decides validity, and a body that fails the second
 //! is void. [`apply_block`] runs both.
+//!
+//! Deferring execution is safe for these reasons:
+//!
+//! 1. Validity depends only on the block, its ancestors' headers and a stake snapshot of the
+//!    previous epoch. So Δ covers one body and its certificates, whatever an adversary withholds.
+//! 2. An EB's id fixes the state on which a quorum validated it, and outputs never change, so it
+//!    can fail later only by a missing input. Bundles, a write set and an earlier validation all
+//!    give that same verdict.
+//! 3. A voter keeps an EB's data until its confirmed chain has passed the commit window, or for
+//!    good if a block lists the EB.
+//! 4. A void body changes the ledger like a valid one that has only the commits before its failure.
+//!    Its header, announcement and epoch transition count, and later blocks may commit its other
+//!    EBs. Nodes store it with the EBs that it lists, because a replay needs them for the same
+//!    verdict, unless its first commit does not follow the last committed EB.
+//! 5. Each state hash covers the state hash, the voidness and the applied commits of every
+//!    ancestor.
 
 mod adoption;
 mod apply;

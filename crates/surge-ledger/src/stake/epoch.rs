@@ -1,4 +1,9 @@
 //! The epoch transition: rewards from fees, pending pool parameters and retirements.
+//!
+//! A pool earns the fee pot times the smaller of its share of stake and its share of the epoch's
+//! blocks, or nothing if its owners' stake plus its genesis stake is below its pledge. What nobody
+//! earned, and what is due to an unregistered account, stays in the pot. Outputs, deposits, rewards
+//! and the pot always sum to the genesis supply.
 #![expect(
     clippy::arithmetic_side_effects,
     reason = "the genesis supply bounds every pot, and no share exceeds its whole"

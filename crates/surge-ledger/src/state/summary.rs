@@ -1,4 +1,7 @@
 //! The stored form of a state.
+//!
+//! It holds all accounts, at about 72 B each. That suits tens of thousands of registered accounts;
+//! beyond that, writing it for each block dominates disk traffic.
 
 use std::sync::Arc;
 

@@ -5,6 +5,10 @@
 //! So a *lone spend* of a script output waits for a *window*, and yields to a rival that arrives in
 //! that time and pays more. After a timeout it is tried after that rival, so only a rival that is
 //! selected, and therefore pays, can displace it. Both times grow while bundles spread slowly.
+//!
+//! The window is 2 s and the timeout 5 s, and they grow up to threefold. An urgent spend never
+//! waits. If bundles take over 6 s to spread, or producers lack the CPU time to run a batcher's
+//! scripts within the wait, cancellations win, and a busy market's orders can take 40 s.
 
 use std::{cmp::Ordering, time::Duration};
 

@@ -1,4 +1,8 @@
 //! Decides between a new transaction and the tracked ones that spend its inputs.
+//!
+//! A replacement pays at least 10% more than all that it replaces, descendants included. None of
+//! those may be bundled or forwarded yet, or have been read from disk after a restart or a
+//! rollback.
 
 use indexmap::IndexSet;
 use surge_consensus::Timestamp;

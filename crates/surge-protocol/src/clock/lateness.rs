@@ -2,6 +2,13 @@
 //!
 //! A late clock makes a delayed certificate look recent. The estimate only ages the evidence of a
 //! majority. It neither changes the time nor stops a pool from signing.
+//!
+//! A node cannot tell its own late clock from a peer's fast one. So a node with a correct clock has
+//! no evidence while its only relay is many seconds ahead, or while one of its two relays is after
+//! all other clocks have stepped back. Before a launch, one peer whose clock is past the lifetime
+//! of the genesis has that effect until the first votes. Conversely, one dialed or staked peer that
+//! shares a late clock hides the lead of the others, so a delayed certificate can count as
+//! evidence.
 
 use std::time::Duration;
 

@@ -2,6 +2,22 @@
 //!
 //! Only transactions that blocks have applied add strings, so each string has paid its fee, and nodes
 //! on one chain agree. A node that has missed blocks restores what its UTxO set still shows.
+//!
+//! A transaction id is referenced by its first 4 bytes, for 4 minutes. Any other string is
+//! referenced by the first 4 bytes of its Blake2b-256, for 10 minutes after its last use. If two
+//! strings share a reference, origins use 8 bytes. Flooding the dictionary costs fees, and evicts
+//! the least recently used strings, which then travel whole.
+//!
+//! Limits:
+//!
+//! - An input whose parent is older than 3.5 minutes, or younger than about 15 s and in another
+//!   bundle, takes its whole 32 bytes.
+//! - The dictionary is not stored. For up to ten minutes after a start, many bundles need a repair.
+//!   If over a quarter of the stake starts at once, the lane carries only what those nodes can
+//!   download.
+//! - Voters do not charge for a string that they still have, but that expires at their next update.
+//!   A node that fetches such a withheld EB later downloads up to four times its size. No honest
+//!   origin shares those strings.
 
 use std::{collections::VecDeque, mem, sync::Arc};
 

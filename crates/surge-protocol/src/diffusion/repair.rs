@@ -2,6 +2,10 @@
 //!
 //! A bundle under repair is not known yet, so a sender that stalls delays it no more than one that
 //! only offers it.
+//!
+//! An origin cannot hide bytes by referring to strings that no block has: each node adds the
+//! strings that it lacks to the origin's account, to the EB's unseen data and to the burst limit.
+//! That sum depends on the node's dictionary, not on what a peer sent.
 
 use std::collections::BTreeMap;
 

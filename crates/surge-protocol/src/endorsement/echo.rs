@@ -2,7 +2,7 @@
 //!
 //! A pool echoes at most one announcement per position, and does not wait for its data. Two quorums
 //! share an honest pool, so only one version can have an echo certificate, whatever the delays are.
-//! Without one, a pool still votes after the wait. `docs/security.md` has the argument.
+//! Without one, a pool still votes after the wait. `wait.rs` has the argument.
 
 use surge_consensus::AnnouncementId;
 

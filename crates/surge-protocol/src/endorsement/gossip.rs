@@ -1,4 +1,9 @@
 //! Floods follow-up announcements and fetches those that the live branch lacks.
+//!
+//! No pool may vote for a follow-up that other nodes do not relay. So a node relays one up to 2 s
+//! before its slot, but votes only if it came within L_hdr of the slot. It keeps one whose anchor
+//! it lacks until it has that header. It neither relays nor votes for one whose slot is over 2Δ
+//! after that of a block above its anchor, unless that block's producer has equivocated.
 
 use std::{collections::VecDeque, time::Duration};
 

@@ -2,6 +2,11 @@
 //!
 //! The parent's producer announces until it adopts the new block, and those EBs stay live. The new
 //! producer continues them once it has validated them. By then it also knows whether a sibling has won.
+//!
+//! The EBs that stay live are the follow-ups that extend the block's `eb_tip` and whose slot is at
+//! most Δ after the block's. The header has no announcement, unless the live branch has failed or
+//! had none for a whole gap. Choosing the parent of the first follow-up does not count as
+//! abandoning the branch.
 
 use std::time::Duration;
 

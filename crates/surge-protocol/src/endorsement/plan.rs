@@ -1,4 +1,10 @@
 //! Chooses the branch that a producer builds on, and what its next block commits.
+//!
+//! A producer builds on the branch with the most data, weighted by age. It cuts the branch at the
+//! first EB that is invalid, conflicts with the chain or is too old, or that has no certificate and
+//! can no longer get one. It re-adopts certified EBs that an earlier block bypassed. It waits for a
+//! recent EB that it has not validated, and otherwise bypasses it and announces its transactions
+//! again. Voters enforce none of these choices.
 
 #[cfg(test)]
 mod tests;

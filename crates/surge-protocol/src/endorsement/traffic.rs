@@ -4,6 +4,18 @@
 //! or at the announcement if that is earlier. Data that has diffused during a gap between EBs then
 //! costs nothing, while data that was withheld until its announcement counts in full. So does
 //! each manifest, which no node can fetch before its announcement.
+//!
+//! The limit bounds what any node lacks of a certified branch:
+//!
+//! 1. With an adversary below 50%, over 25% of all stake is honest, voted, and checked this limit.
+//!    Abandoned branches can add as much again.
+//! 2. Any further byte was at those voters early enough for a link of rate R to fetch it. They
+//!    offer each bundle on receipt, so an adversary cannot both age a bundle there and withhold it.
+//!
+//! Step 2 assumes that a bundle which a quarter of the stake offers spreads at rate R. Unreferenced
+//! bundles have a low priority, so a node whose link is saturated may lack the whole bucket. It
+//! then fetches certified data first. Producers keep within two thirds of the limit, because voters
+//! may have received a bundle later.
 
 use std::{collections::BTreeMap, mem};
 

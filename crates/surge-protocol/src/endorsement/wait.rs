@@ -1,6 +1,31 @@
 //! The equivocation wait: the time in which a voter would receive a conflicting announcement.
 //!
-//! `docs/security.md` has the argument, and `voting/tests.rs` checks it.
+//! No timing can certify two versions. The wait adds that connected honest pools do not vote for
+//! different ones. `voting/tests.rs` checks this argument:
+//!
+//! 1. A pool relays an announcement on receipt, and then sends a probe. The reply, at time `r`,
+//!    shows that the relay has left its own queues. So all pools have that announcement by `r` + Δ.
+//! 2. After `r` + Δ it sends another probe. That reply shows that it has processed all that had
+//!    arrived by then.
+//! 3. Of two pools that hold different versions, the one with the later `r` therefore has both, and
+//!    abstains.
+//! 4. A pool may have missed a flood. A node that holds both versions therefore answers a relay of
+//!    one with the other, which takes less than Δ.
+//!
+//! This compares no clocks, and a stalled event loop only delays a vote. With echoes, the wait is
+//! 2Δ for one further case: P votes for A after the wait, and Q for B after an echo certificate. A
+//! reaches Q by P's `r` + Δ, and Q processes it before any later certificate. An earlier
+//! certificate shows that honest pools had relayed B by then, so P has B by `r` + 2Δ. The model
+//! finds a split with only Δ.
+//!
+//! Votes can still split in these cases, which only fails the EB:
+//!
+//! - The two versions together take over 2Δ to reach the other pool.
+//! - A voter's other connections stall, but not the probed one. A faulty peer or a pool's own relay
+//!   can reply at once, which leaves only the wait from the receipt.
+//! - A minority's tip is a sibling over Δ later than that of most nodes, so it keeps follow-ups
+//!   live that the others no longer relay.
+//! - Peers learn of the anchor later than Δ after the follow-up, or Q lacks A's anchor.
 
 use std::time::Duration;
 

@@ -1,4 +1,11 @@
 //! Decides whether the voters of a link rule out that other pools confirm blocks without them.
+//!
+//! The voters need a majority in every committee that may be confirming blocks. Once the epoch of
+//! their target has ended, that includes the next committee, whose pools may have no seat yet. They
+//! therefore also vote for a *heartbeat*, which names only the target and has no other effect.
+//!
+//! A cool-down splits a round's votes between a link with a nominee and one without. Both name the
+//! same block, so each pool that voted for either counts once.
 
 use std::{collections::BTreeSet, sync::Arc};
 

@@ -2,6 +2,10 @@
 //!
 //! A certificate that arrives as the next round begins splits that round's votes between two sources.
 //! Pools therefore take a step only while the round has twice the time left that each vote has needed.
+//!
+//! Step 1 links the round's target to its nominee, and step 2 that nominee to itself. They follow
+//! only a link that finalizes its source and names a new nominee. The next round's link may skip a
+//! step, which is safe because each step descends from the vote before it.
 
 use std::{iter, time::Duration};
 

@@ -2,6 +2,16 @@
 //!
 //! The pool may have voted from a source of any round, and its peers may all be behind. It votes
 //! again only from a source that is provably as new as each of those.
+//!
+//! Any of these conditions proves that:
+//!
+//! - A certificate justifies a block that the pool has forged since its start.
+//! - The process started before the era's second round of votes, and at most an hour before the
+//!   era.
+//! - It has a certificate of the current or the previous round, and no seat in that committee.
+//! - It installs a restart statement that it has signed.
+//! - It is the first start on this chain with new keys, as `keys.json.unused` records. That file
+//!   counts only for a day, in its original directory, and while `keys.json` is unchanged.
 
 use std::time::Duration;
 

@@ -1,4 +1,10 @@
 //! Holds every job until a worker is free, so that both drivers run the same schedule.
+//!
+//! The scheduler also measures how much longer ledger jobs take than their estimates. That factor
+//! shrinks the next EB that the pool selects, and adds to the wait that admission sees. During a
+//! *CPU shortage*, the node announces EBs only in follow-ups, skips the validation of EBs that
+//! missed their quorum, and pauses its bulk workers between verifications.
+//! `journal/cpu-shortage.md` has the measurements.
 
 #[cfg(test)]
 mod tests;

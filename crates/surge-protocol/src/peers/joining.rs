@@ -1,4 +1,9 @@
 //! Decides which connections join the mesh.
+//!
+//! When every inbound slot is taken, a newcomer displaces a peer with far less stake, or else one
+//! whose host has more slots than its own. The oldest peers are exempt from the first rule, so that
+//! the smallest pools find a slot. Two further slots are reserved for nodes without stake. Pools
+//! that advertise the node as their relay are never displaced, in up to half of the slots.
 
 use std::{
     cmp::Reverse,

@@ -3,6 +3,10 @@
 //! Such a peer gets only spare uplink. At a gateway that is too little for it to converge within a
 //! minute, and the only other traffic is the gateway's own, which can wait in its mempool without
 //! delaying a block or a vote. See `journal/snapshots.md`.
+//!
+//! Any peer can make a gateway do so, because a node cannot prove that it catches up. Admission
+//! discounts up to about 30 s of the resulting wait. Such peers then keep a fifth of the uplink for
+//! about two minutes, so the wait at a gateway with less spare capacity grows to about a minute.
 
 use std::time::Duration;
 

@@ -1,4 +1,13 @@
 //! The peer table and the uplink that all peers share.
+//!
+//! A relay serves the pools that advertise it first, because a producer has no other source. Any
+//! pool can advertise a node without stake, and so compete for that half of its uplink. Peers
+//! without stake are served like pools in proportion to their uploads, and otherwise share a small
+//! part of the uplink.
+//!
+//! A pool that uploads too little gets bundles at the priority of history. Bodies, manifests and
+//! write sets are exempt, so every pool can follow the chain. Each new connection starts without a
+//! deficit.
 
 use std::{
     ops::{Index, IndexMut},

@@ -1,4 +1,7 @@
 //! One score per peer, which decides how much it is asked for and when it is replaced.
+//!
+//! The score pays for the peer's stalls, offers, requests and unrequested data. It bounds what a
+//! connection can waste by 4% of the link, or by 1% for the data of a paced pool.
 
 use std::time::Duration;
 

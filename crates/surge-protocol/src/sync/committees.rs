@@ -1,5 +1,9 @@
 //! Follows the certificates from committee to committee, for a node that is epochs behind, and so
 //! finds out which of the offered snapshots are finalized.
+//!
+//! Earlier releases kept no epoch proofs, and headers before protocol version 5 name no committee.
+//! A node replays those epochs, or starts from a later checkpoint and never gets their
+//! transactions. It also replays up to a restart block, unless its trusted checkpoint is later.
 
 use std::{
     collections::{BTreeMap, VecDeque},

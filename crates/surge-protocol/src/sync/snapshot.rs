@@ -3,6 +3,10 @@
 //! The node adopts the snapshot once a finalized checkpoint covers its block and a quorum has vouched
 //! for its state hash. That hash covers the outcomes of all earlier blocks, so the node checks its
 //! executed blocks against it before it confirms them. After any failure it replays, so peers can only delay it.
+//!
+//! The link bounds convergence. If unspent outputs accumulate at `w` bytes a second, a link of `c`
+//! bytes a second needs `t` × `w` / (`c` − `w`) seconds for an outage of `t` seconds. A plain
+//! output takes about 40 B, and the index and the unfinalized blocks of a surge about 35 MB.
 
 use std::{mem, sync::Arc, time::Duration};
 

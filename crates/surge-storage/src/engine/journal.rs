@@ -2,6 +2,12 @@
 //!
 //! Linux marks the pages of a failed writeback clean: they stay readable until they leave the page
 //! cache, and no later sync writes them. It reports the error once to each open descriptor.
+//!
+//! So each start first replaces the journals with synced copies. It truncates one at its first
+//! batch that is not intact, and moves the rest to a file `*.discarded`. It cannot tell a torn
+//! write from later damage: the store is set aside only if the replica, a table or a run proves
+//! that acknowledged writes are missing. On a full disk no copy of a torn last batch is kept, and
+//! if intact batches follow, the start fails until their copy fits.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};

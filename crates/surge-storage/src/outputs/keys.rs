@@ -5,6 +5,10 @@
 //! | 0 | Reference | 1 | Position, output |
 //! | 1 | Prefix of an [`OutputKey`], position, reference | 1 | A zero byte, qualifier |
 //! | 2 | Stake credential | Lovelace | |
+//!
+//! A node keeps no entries with the first byte 1 until a query needs them, so a pool without
+//! clients does not pay for them. A query for an address passes the entries of all addresses with
+//! its payment credential.
 
 use surge_crypto::Hash32;
 use surge_ledger::{Credential, OutputKey, OutputReference, Position, TransactionId};

@@ -1,4 +1,7 @@
 //! Creates, merges and deletes the runs of one directory.
+//!
+//! A merge needs free space for its result. One that would take over half of the free space is
+//! postponed, and lookups then probe more runs.
 
 use std::ops::Range;
 use std::path::PathBuf;

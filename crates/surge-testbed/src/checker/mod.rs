@@ -1,7 +1,9 @@
 //! Checks the promises from the outside: from what clients saw, and from the bytes of the blocks.
 //!
-//! The checker calls none of the node's validation code, so that a fault there cannot hide
-//! itself. `docs/checker.md` lists each check with its tolerances.
+//! The checker calls none of the node's validation code, so that a fault there cannot hide itself.
+//! `Promise` in `findings.rs` lists the checks. A finding is inconclusive instead of a violation if
+//! the recorded chain ends below it, if the driver was over 2 s late at that time, if only the
+//! timestamps of events show it, or if a connection of the replay failed.
 
 mod findings;
 mod history;

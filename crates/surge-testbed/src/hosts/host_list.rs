@@ -1,5 +1,8 @@
 //! The host list: CSV with the column `address`, and optionally `region`, `node_count`,
 //! `first_port` and `heartbeat_port`. Hosts and their nodes are numbered in the order of the lines.
+//!
+//! The list replaces the scenario's `node_count`. With `region`, it also replaces `region_weights`,
+//! and stake is shuffled among the nodes. A node uses one port, for UDP and TCP.
 
 use std::{
     net::{IpAddr, SocketAddr, ToSocketAddrs},

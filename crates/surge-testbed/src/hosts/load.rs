@@ -1,4 +1,9 @@
 //! Sends one host's shard of the load, observes its nodes and saves what it sees.
+//!
+//! The load is signed in advance, so it cannot have `[load.exchange]`, does not suit an overload,
+//! and needs a minute or two before the start time. Three hosts hold each row. A backup takes over
+//! about 4 s after a failure, and latency still counts from the scheduled time. After a power loss,
+//! `hosts start` and `hosts load` resume.
 
 use std::{
     collections::BTreeSet,

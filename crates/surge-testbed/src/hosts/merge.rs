@@ -1,4 +1,9 @@
 //! Merges the records of all hosts into one [`RunRecord`].
+//!
+//! It does not replay the chain, so its report has no stages, void blocks or withdrawn inclusions,
+//! and its Δ covers all pools. If a host's record is lost, a row that its backup saw land has the
+//! latency of the backup's node, and any other is a miss. Incomplete records of over 2% of the
+//! hosts make the run inconclusive.
 
 use std::{collections::BTreeMap, path::PathBuf, str::FromStr};
 

@@ -1,4 +1,13 @@
 //! The status file of a host: one line that names what is wrong, and one line of progress.
+//!
+//! | Word | Meaning |
+//! |---|---|
+//! | `preparing_s`, `complete` | The host is still signing its rows, or has written its final record |
+//! | `silent_s` | The load process has stopped or is paused |
+//! | `down`, `backfill` | Nodes that do not serve, or that still fetch history |
+//! | `refused`, `invalid`, `late` | Rows that count as refused, have got 400 for over 5 s, or waited over 60 s |
+//! | `queue_kb`, `lag_s`, `cpu` | A queue above 200 kB, a tip older than 40 s, or CPU use above 90% |
+//! | `backup_for` | Nodes of other hosts whose rows this host sends |
 
 use std::{
     fs,

@@ -30,6 +30,8 @@ const ADOPTION_PERCENT: u64 = 95;
 pub struct ChainFigures {
     pub block_count: usize,
     /// Of the winning blocks that were forged while the load ran.
+    /// It lasts from the start of a block's slot until 95% of honest online stake has adopted the
+    /// block.
     pub block_adoption_s: Percentiles,
     /// Like `block_adoption_s`, for the blocks of honest pools. Its 95th percentile is Δ.
     pub delta_s: Percentiles,
@@ -47,6 +49,7 @@ pub struct ChainFigures {
     pub bodies: BodyFigures,
     /// The most blocks that an honest node rolled back at once.
     pub max_rollback_block_count: usize,
+    /// Share of the blocks that some node adopted, but that did not win.
     pub orphaned_block_fraction: Option<f64>,
     /// As counted by the node that saw the most. A node that restarts may miss a few.
     pub announced_eb_count: u64,
@@ -55,6 +58,7 @@ pub struct ChainFigures {
     /// The share of honest online stake that was ready to vote in time, averaged over live EBs.
     pub honest_turnout_fraction: Option<f64>,
     /// `None` without an outage, or if a node never converged.
+    /// It lasts from the end of an outage until the slowest node is synced and has the common tip.
     pub max_convergence_s: Option<f64>,
     /// Like `max_convergence_s`, until the history is complete.
     pub max_backfill_s: Option<f64>,

@@ -52,9 +52,12 @@ pub struct LoadFigures {
     /// How many more outputs are unspent than in the genesis.
     pub unspent_output_growth: i64,
     pub offered_tx_per_s: f64,
+    /// The mean over the load. Blocks that are forged during the drain do not count.
     pub landed_tx_per_s: f64,
     /// The highest mean landed rate of six consecutive intervals.
     pub peak_minute_landed_tx_per_s: f64,
+    /// From a row's scheduled time until a node that its client used has executed the winning block
+    /// that includes it.
     pub latency_s: Percentiles,
     /// Like `latency_s`, but without the misses.
     pub landed_latency_s: Percentiles,
@@ -64,13 +67,16 @@ pub struct LoadFigures {
     pub healthy_node_row_count: usize,
     pub healthy_node_latency_s: Percentiles,
     pub latency_by_kind_s: ByKind<Percentiles>,
+    /// Like `latency_s`, until that node confirms the block.
     pub confirmation_latency_s: Percentiles,
     /// From the scheduled time to the first request. Large values mean a slow load generator.
     pub send_delay_s: Percentiles,
+    /// Whether the p99 of `send_delay_s` is above 0.5 s.
     pub is_generator_limited: bool,
     /// From a request to its answer, for transactions that were admitted or refused as overload.
     pub answer_latency_s: Percentiles,
     pub within_60_s_fraction: Option<f64>,
+    /// Share of the landed rows that are in ranking block bodies.
     pub ranking_block_fraction: Option<f64>,
     /// Share of the landed rows that their node reported as included, and then as pending again.
     pub withdrawn_inclusion_fraction: Option<f64>,

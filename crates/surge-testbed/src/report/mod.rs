@@ -1,5 +1,9 @@
-//! Turns a [`RunRecord`] into `report.json`, `transactions.csv`, `report.html`, `summary.md`
-//! and a terminal summary. `docs/testbed.md` defines each figure.
+//! Turns a [`RunRecord`] into `report.json`, `transactions.csv`, `report.html`, `summary.md` and a
+//! terminal summary.
+//!
+//! The fields of [`Report`] and of its parts define the figures. Counts are rows of the load. A
+//! *miss* is a row that was refused, expired, unrecorded or still pending at the end. A refused row
+//! stays a miss even if its replacement lands, but then counts in the landed rates.
 
 mod backfill;
 mod chain;

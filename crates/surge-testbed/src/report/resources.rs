@@ -18,7 +18,11 @@ pub(super) const MBIT_S_PER_BYTE_MS: f64 = 0.008;
 /// What the run cost.
 #[derive(Clone, Debug, Serialize)]
 pub struct ResourceFigures {
+    /// IP bytes that the median node received per landed byte. A node does not receive what it
+    /// admitted itself, so a small network can stay below 1.
     pub wire_bytes_per_payload_byte: Option<f64>,
+    /// Share of the transaction bytes in all bundles that are second or later copies. Simulations
+    /// only.
     pub duplicate_bundle_byte_fraction: Option<f64>,
     /// IP bytes received by the median node. `transport` is what QUIC, UDP and IP add.
     pub received_bytes_by_kind: ByKind<u64>,
@@ -29,6 +33,7 @@ pub struct ResourceFigures {
     /// The same for the CPU model of a simulation.
     pub simulated_cpu_cores_per_node: Option<f64>,
     pub peak_rss_mib: Option<f64>,
+    /// Of the busiest 30 s, including other programs. From 90%, `is_host_cpu_limited` is true.
     pub host_cpu_fraction: Option<f64>,
     pub is_host_cpu_limited: bool,
     pub link_intervals: Vec<LinkInterval>,

@@ -1,4 +1,14 @@
 //! Divides the mean wait of the rows that landed in endorser blocks into stages.
+//!
+//! | Stage | Ends when | Floor |
+//! |---|---|---|
+//! | `admission` | A node answers 200 | One sync of the disk |
+//! | `sealing` | The bundle is signed | 0 |
+//! | `diffusion` | The bundle arrives, on average | The mean one-way delay |
+//! | `announcement` | The slot of the committed EB starts | Half the interval between EBs |
+//! | `certificate` | A node has the certificate, on average | The equivocation wait and one delay; under a gap, two delays |
+//! | `commit` | The slot of the committing block starts | The mean wait for the next block |
+//! | `execution` | The client's node reports the block | The mean one-way delay |
 
 use serde::Serialize;
 use surge_consensus::{ChainRule, Timing};

@@ -1,4 +1,7 @@
 //! Where the time of a period went: the limit, the phases, the stages and the nodes' use of resources.
+//!
+//! The limit counts five crossings of the network: for the row, its EB, the votes, the block, and
+//! the spacing of one block.
 
 use std::collections::BTreeMap;
 

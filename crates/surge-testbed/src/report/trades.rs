@@ -1,4 +1,7 @@
 //! Figures about trades, each of which takes several transactions.
+//!
+//! A settlement or cancellation is *superseded* if other landed rows have spent all its orders. It
+//! stays a miss if it got 425, or if it is an early cancellation.
 
 use itertools::Itertools;
 use serde::Serialize;

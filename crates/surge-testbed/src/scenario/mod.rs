@@ -1,5 +1,5 @@
-//! The scenario file: a network, a load, faults and optional thresholds.
-//! `docs/testbed.md` is the reference for its keys.
+//! The scenario file: a network, a load, faults and optional thresholds. `scenarios/reference.toml`
+//! explains every key.
 
 mod chain;
 mod fault;

@@ -2,7 +2,13 @@
 //!
 //! Time advances in windows as long as the shortest one-way delay. No packet arrives in the window
 //! in which it was sent, so the hosts run each window in parallel, and the result depends on the
-//! seed alone. The clients run between windows. `docs/simulator.md` describes the model.
+//! seed alone. The clients run between windows.
+//!
+//! `transport`, `cpu` and `disk_writer` are the models of a host. Each clock has a fixed offset of
+//! up to 10 ms. A crash keeps a random prefix of the unsynced writes. Messages travel by reference
+//! and are charged their encoded size, and clients reach their node without delay. The models omit
+//! memory, the CPU time of queries, the growth of an event's cost with the backlog, and a full
+//! disk.
 
 mod api;
 mod archive;

@@ -2,6 +2,8 @@
 //!
 //! An outline is only a hint: each restored chunk is checked against its hash in the header. The
 //! producer signs it, so that a node can relay it before it has the body, and no relay can forge one.
+//!
+//! An outline does not help a body of unseen transactions, so the budget for Δ cannot rely on it.
 
 use std::{iter, ops::Range};
 

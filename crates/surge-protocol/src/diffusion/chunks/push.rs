@@ -3,6 +3,9 @@
 //! For its first hops almost no peer has a chunk, so the sender picks random peers. Later that would
 //! mostly send duplicates, so the receiver decides: it divides the chunks of every body into
 //! stripes, and subscribes to each stripe at two of the peers that have recently delivered first.
+//!
+//! Subscriptions follow past behaviour. Peers that relay promptly and then all withhold one block
+//! delay it more than steady withholding does.
 
 use std::cmp::Reverse;
 

@@ -1,4 +1,9 @@
 //! While a quorum is honest and connected, pending transactions land at a minimum rate.
+//!
+//! A window's backlog is the rows that stayed pending throughout it, at honest nodes that reached a
+//! quorum. The nominal capacity is the least of the byte budget, the link, and `max_commit_bytes`
+//! per block; for stake actions, it is that of bodies. The check applies from 60 s after a quorum's
+//! return, and not under `cip164`.
 
 use itertools::Itertools;
 use surge_consensus::ChainRule;

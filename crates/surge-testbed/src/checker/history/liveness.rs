@@ -1,4 +1,11 @@
 //! Connected nodes converge, and confirm while they reach a quorum.
+//!
+//! The common tip is the newest winning block older than Δ. A node need not be ready while no
+//! majority votes. One that lost its disk need not converge while no node in its reach has the
+//! history that it recorded. Convergence is not checked during `withhold_checkpoints`, because the
+//! winning blocks may be private, nor confirmation during the cool-down that may follow. When a
+//! quorum returns, confirmation is checked after 60 s, plus 6 rounds for each whole epoch that
+//! passed unconfirmed.
 
 use super::{
     History,

@@ -1,4 +1,7 @@
 //! Checks what clients sent and got back, and what each honest node reported.
+//!
+//! Events may arrive 2 s late, and an answer may describe any moment since its query was sent, or
+//! of the last 5 s. Overlapping queries have no order.
 
 mod connectivity;
 mod landing_rate;

@@ -1,4 +1,8 @@
 //! Replays a chain from the bytes of its blocks, one block at a time.
+//!
+//! It does not verify witnesses, scripts, fees, work limits, the start of a validity interval,
+//! rewards, leader election or checkpoint certificates, and computes no state hash. It assumes the
+//! deposits of the genesis, and from the third epoch on takes the committee from the node.
 
 mod certificates;
 mod ledger;

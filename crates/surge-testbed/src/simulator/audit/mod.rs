@@ -1,4 +1,7 @@
 //! Watches what an honest pool signs and sends, across restarts and lost disks.
+//!
+//! It reports the violation `signs_once` for two signatures on one position or a vote from an older
+//! source, and `durable_before_sent` for a signed message that is sent before it is on disk.
 
 mod readiness;
 #[cfg(test)]

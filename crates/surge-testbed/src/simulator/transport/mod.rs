@@ -2,6 +2,11 @@
 //!
 //! `uplink` turns queued messages into packets, and `downlink` turns arriving packets into events.
 //! This module opens and closes the connections.
+//!
+//! A packet that waits over 250 ms for the downlink counts as lost, and a loss delays its streams
+//! by about 1.5 round trips. The model omits congestion and flow control, the bandwidth of
+//! retransmissions, jitter and reordering, so bursts on an idle connection are faster than on a
+//! real network.
 
 mod connection;
 mod downlink;
