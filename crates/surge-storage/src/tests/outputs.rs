@@ -338,3 +338,61 @@ fn positions_that_validation_read_from_the_table_give_the_hash_of_a_state_in_mem
     });
     assert_eq!(actual, expected);
 }
+
+#[test]
+fn a_diff_from_the_table_gives_one_position_hash_on_every_fork() {
+    let mut fixture = Fixture::new();
+    let parents = fixture.create_payments(0..8);
+    fixture.confirm_transactions(0, &parents[..4]);
+    let extend_chain = |network: &TestNetwork,
+                        parent: &AppliedBlock,
+                        transactions: &[Arc<VerifiedTransaction>]| {
+        let content = BlockContent {
+            transactions: transactions.to_vec(),
+            ..Default::default()
+        };
+        network.extend_chain(parent, content)
+    };
+    let in_memory = extend_chain(
+        &fixture.network,
+        &fixture.network.genesis_block,
+        &parents[..4],
+    );
+    fixture.wait_for_outputs();
+    let on_table = fixture.restart().confirmed;
+    let network = &fixture.network;
+    let children = parents[..7]
+        .iter()
+        .map(|parent| network.create_child(parent));
+    let endorsed = Vec::from_iter([parents[6].clone()].into_iter().chain(children));
+    let forks = [vec![4, 5], vec![7, 5, 4]].map(|indexes| {
+        Vec::from_iter(
+            indexes
+                .into_iter()
+                .map(|index: usize| parents[index].clone()),
+        )
+    });
+    for form in [WriteSetForm::Compact, WriteSetForm::Full] {
+        let segments = Vec::from_iter(endorsed.chunks(3).map(|chunk| WriteSetSegment {
+            hash: hash_write_set(chunk.iter().map(AsRef::as_ref)),
+            bytes: encode_write_set(chunk.iter().map(AsRef::as_ref), form).into(),
+        }));
+        let results = [&in_memory, &on_table].map(|confirmed| {
+            let tips = forks
+                .each_ref()
+                .map(|fork| extend_chain(network, confirmed, fork));
+            let (_, diff) = tips[0].ledger.apply_write_set(&segments).unwrap();
+            tips.map(|tip| {
+                let mut ledger = tip
+                    .ledger
+                    .clone()
+                    .begin_block(tip.height + 1)
+                    .assume_diff(&diff);
+                ledger.hash_positions(&tip.ledger, [&diff].into_iter());
+                ledger.state_hash()
+            })
+        });
+        assert_eq!(results[0], results[1]);
+        assert_ne!(results[0][0], results[0][1]);
+    }
+}

@@ -4,6 +4,8 @@ fn list_levels() -> Vec<Level> {
     let mut levels = vec![Level::new(), Level::baseline()];
     #[cfg(target_arch = "x86_64")]
     levels.extend(Level::new().as_avx2().map(Level::Avx2));
+    #[cfg(target_arch = "x86_64")]
+    levels.extend(Level::new().as_sse4_2().map(Level::Sse4_2));
     levels.dedup_by_key(|level| std::mem::discriminant(level));
     levels
 }
