@@ -10,6 +10,6 @@
 
 **Cost.** At most two bounded searches per candidate.
 
-**Tests.** `a_replacement_is_revived_although_the_root_of_its_long_ancestry_has_an_expired_rival` fails without the fix.
+**Tests.** `a_replacement_is_readmitted_although_the_root_of_its_long_ancestry_has_an_expired_rival` fails without the fix.
 
 **What remains.** By argument, the fees still decide the order if the search from such an ancestor reaches the bound too.

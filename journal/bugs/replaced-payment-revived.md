@@ -10,4 +10,4 @@
 
 **Cost.** Submissions get 503 for the length of one job after such a rollback, and a revival can take 5 s longer.
 
-**Tests.** `a_deep_rollback_does_not_revive_a_replaced_payment` fails without the fix. So does `the_bundles_of_a_lost_endorser_block_are_read_again_after_an_error`, for a read error on the same path that counted as absence.
+**Tests.** `a_deep_rollback_does_not_readmit_a_replaced_payment` fails without the fix. So does `the_bundles_of_a_lost_endorser_block_are_read_again_after_an_error`, for a read error on the same path that counted as absence.

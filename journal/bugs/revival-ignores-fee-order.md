@@ -10,4 +10,4 @@
 
 **Cost.** A second validation per revival, and one pass over the entries. A rival that is evicted to disk does not take part.
 
-**Tests.** `an_expired_replacement_is_revived_before_the_payment_that_it_replaced` fails without the fix.
+**Tests.** `an_expired_replacement_is_readmitted_before_the_payment_that_it_replaced` fails without the fix.

@@ -104,9 +104,9 @@ impl Mempool {
         }
     }
 
-    /// Returns whether the expiry `id` may be valid, and waits for its verdict or its revival.
-    fn awaits_revival(&self, id: &TransactionId) -> bool {
-        self.expiries.revivable_ids.contains(id)
+    /// Returns whether the expiry `id` may be valid, and waits for its verdict or its readmission.
+    fn awaits_readmission(&self, id: &TransactionId) -> bool {
+        self.expiries.readmissible_ids.contains(id)
             || self.expiries.postponed_ids.contains(id)
             || self.validator.deferred_ids.contains(id)
     }
@@ -157,9 +157,12 @@ impl Mempool {
         }
         // Parents come first. The margin keeps this search from running at every tick.
         let mut ids = self.local.collect_ids(|entry| entry.stage.is_expired());
-        // One that awaits its revival must outlast every cheaper rival that awaits it too.
+        // One that awaits its readmission must outlast every cheaper rival that awaits it too.
         ids.sort_by_cached_key(|id| {
-            let entry = self.local.get_entry(id).filter(|_| self.awaits_revival(id));
+            let entry = self
+                .local
+                .get_entry(id)
+                .filter(|_| self.awaits_readmission(id));
             Reverse(entry.map(|entry| entry.transaction.fee()))
         });
         let mut total_bytes = 0;
@@ -185,7 +188,7 @@ impl Mempool {
             if let Some(Stage::Expired(time)) = self.local.get_stage(&id)
                 && time + EXPIRED_RETENTION * has_space.into() <= confirmed_time
                 && self.expiries.evicted.index.charged_bytes() < limits.disk_bytes
-                && !self.awaits_revival(&id)
+                && !self.awaits_readmission(&id)
             {
                 self.evict_expiry(id);
             }
@@ -313,9 +316,9 @@ impl Mempool {
         outcomes.extend(reloaded.summary_outcomes);
         self.apply_outcomes(outcomes);
         self.revalidate_transactions(effects, ids);
-        self.revive_expiries(effects);
+        self.readmit_expired_transactions(effects);
         let limits = ExpiryLimits::new(effects.limits().mempool.max_tracked_bytes);
-        admissions.retain(|admission| !self.awaits_revival(&admission.id));
+        admissions.retain(|admission| !self.awaits_readmission(&admission.id));
         for admission in admissions {
             let index = &mut self.expiries.evicted.index;
             if let Some(Stage::Expired(time)) = self.local.get_stage(&admission.id)

@@ -40,9 +40,9 @@ pub(super) struct UndecidedExpiries {
     final_ttl_ids: IndexSet<TransactionId, RandomState>,
     /// The ids of each running check, without those that have become final since its start.
     running_checks: BTreeMap<JobPriority, HashSet<TransactionId>>,
-    /// Those that are valid again, and wait for [`Mempool::revive_expiries`].
-    pub revivable_ids: IndexSet<TransactionId, RandomState>,
-    /// Those whose revival waits for the reading of evicted rivals.
+    /// Those that are valid again, and wait for [`Mempool::readmit_expired_transactions`].
+    pub readmissible_ids: IndexSet<TransactionId, RandomState>,
+    /// Those whose readmission waits for the reading of evicted rivals.
     pub postponed_ids: IndexSet<TransactionId, RandomState>,
     pub evicted: EvictedExpiries,
 }

@@ -58,9 +58,9 @@ mod postponement;
 mod precedence;
 mod price;
 mod ranking;
+mod readmission;
 mod recovery;
 mod release;
-mod revival;
 mod scripts;
 mod selection;
 mod slow_quorum;
@@ -92,7 +92,7 @@ use self::{
     forwarding::{Forwarder, VerifiedBatch},
     local::{LocalTransactions, QueueClass, QueueOrder, Stage},
     missing_parents::MissingParents,
-    pool::BundlePool,
+    pool::BundleTable,
     recovery::{LoadedAdmissions, StoredAdmissions},
     traffic::TrafficMeter,
 };
@@ -220,7 +220,7 @@ pub struct Mempool {
     forwarder: Forwarder,
     delegator: Delegator,
     bundler: Bundler,
-    pool: BundlePool,
+    pool: BundleTable,
 }
 
 impl Mempool {
@@ -264,7 +264,7 @@ impl Mempool {
             forwarder: Forwarder::default(),
             delegator: Delegator::new(effects),
             bundler: Bundler::new(node_key),
-            pool: BundlePool::new(config.clone()),
+            pool: BundleTable::new(config.clone()),
             scripts: Default::default(),
             gateway_pool: Default::default(),
             revalidated_epoch: config.get_epoch(config.get_slot(effects.now())),
@@ -391,7 +391,7 @@ impl Mempool {
                 self.finish_finality_check(effects, priority, outcomes, time)
             }
         }
-        self.revive_expiries(effects);
+        self.readmit_expired_transactions(effects);
         self.check_finality(effects);
         self.publish_pending(effects, Vec::new());
     }
@@ -423,7 +423,7 @@ impl Mempool {
             self.retry_failed_load(effects);
             self.follow_epoch(effects);
             self.handle_deadlines(effects);
-            self.revive_expiries(effects);
+            self.readmit_expired_transactions(effects);
             self.reload_expiries(effects);
             self.release_transactions(effects);
             self.publish_backlog(effects.now());
@@ -549,7 +549,7 @@ impl Mempool {
         }
         let latencies = self.measure_latencies(effects.now(), &change);
         self.update_stored(effects);
-        self.revive_expiries(effects);
+        self.readmit_expired_transactions(effects);
         // It records the ancestors that a rollback has removed, which a restart would lose.
         self.check_finality(effects);
         self.publish_pending(effects, latencies);

@@ -208,12 +208,12 @@ impl Mempool {
         self.derive_stages(effects, ids, None);
     }
 
-    /// Of the expired transactions, only `revived_id` may become pending.
+    /// Of the expired transactions, only `readmitted_id` may become pending.
     pub(super) fn derive_stages(
         &mut self,
         effects: &Effects,
         ids: Vec<TransactionId>,
-        revived_id: Option<TransactionId>,
+        readmitted_id: Option<TransactionId>,
     ) {
         let (now, mut queue) = (effects.now(), RevalidationQueue::default());
         let mut propagated_ids = HashSet::default();
@@ -255,8 +255,8 @@ impl Mempool {
                     }
                 }
                 Validity::Valid if stage.is_active() => {}
-                Validity::Valid if stage.is_expired() && revived_id != Some(id) => {
-                    self.expiries.revivable_ids.insert(id);
+                Validity::Valid if stage.is_expired() && readmitted_id != Some(id) => {
+                    self.expiries.readmissible_ids.insert(id);
                 }
                 Validity::Valid => {
                     self.local.set_stage(&id, active_stage, deadline);

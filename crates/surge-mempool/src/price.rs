@@ -14,7 +14,7 @@ use super::{
     fees::{FeeHistogram, FeeLevel},
     lane::LaneMonitor,
     pacer::PRIORITY_FRACTION,
-    pool::{BundlePool, get_selection_mask, iter_masked},
+    pool::{BundleTable, get_selection_mask, iter_masked},
 };
 
 /// The wait at the entry nodes from which a higher fee is recommended.
@@ -45,7 +45,7 @@ impl PaidFees {
     /// `own_report` stands for every origin's under a protocol version whose bundles state none.
     fn from_block(
         block: &AppliedBlock,
-        pool: &BundlePool,
+        pool: &BundleTable,
         own_report: Option<QueueReport>,
     ) -> Self {
         let (mut fees, parameters) = (Self::default(), &block.praos.context().parameters);
@@ -133,7 +133,7 @@ impl PriceEstimator {
         &mut self,
         config: &ChainConfig,
         change: &Change,
-        (views, pool, lane, own_report): (&Views, &BundlePool, &LaneMonitor, Option<QueueReport>),
+        (views, pool, lane, own_report): (&Views, &BundleTable, &LaneMonitor, Option<QueueReport>),
     ) {
         if change.new.blocks.is_empty() && change.old.blocks.is_empty() {
             return;

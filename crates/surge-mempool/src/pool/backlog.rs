@@ -7,7 +7,7 @@ use surge_consensus::{Manifest, Timestamp};
 use surge_crypto::ed25519;
 use surge_ledger::LedgerParameters;
 
-use super::{BundlePool, Mask, examination::EXAMINATION_DELAY, iter_masked};
+use super::{BundleTable, Mask, examination::EXAMINATION_DELAY, iter_masked};
 use crate::fees::{FeeHistogram, FeeLevel};
 
 /// The demand for a resource that producers allot by fee.
@@ -62,7 +62,7 @@ fn take_bytes(remaining_bytes: &mut u64, max_bytes: u64) -> u64 {
     bytes
 }
 
-impl BundlePool {
+impl BundleTable {
     /// Measures the backlog. New bundles may be spam,
     /// so they count with at most `max_unexamined_bytes`.
     pub fn measure_backlog(

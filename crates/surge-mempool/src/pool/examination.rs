@@ -12,7 +12,7 @@ use surge_ledger::{
     Lane, LedgerBatch, OutputReference, TransactionError, TransactionId, VerifiedTransaction, Work,
 };
 
-use super::{BundlePool, Mask, entry::PoolEntry, iter_masked};
+use super::{BundleTable, Mask, entry::PoolEntry, iter_masked};
 use crate::{
     batches::{Change, Views},
     pending::PendingState,
@@ -58,7 +58,7 @@ pub(crate) fn find_missing_dependency(
 }
 
 #[derive(Debug)]
-pub(super) struct Examiner {
+pub(super) struct BundleRevalidator {
     pub blocked: BlockedTransactions,
     /// New bundles, in order of their first examination.
     arrivals: VecDeque<(Timestamp, BundleHash)>,
@@ -69,7 +69,7 @@ pub(super) struct Examiner {
     slowdown: f64,
 }
 
-impl Examiner {
+impl BundleRevalidator {
     pub fn new() -> Self {
         Self {
             blocked: BlockedTransactions::default(),
@@ -169,20 +169,20 @@ impl Examiner {
     }
 }
 
-impl BundlePool {
+impl BundleTable {
     /// Sets the node's [`Host::get_slowdown`](crate::Host::get_slowdown).
     pub fn set_slowdown(&mut self, slowdown: f64) {
-        self.examiner.slowdown = slowdown;
+        self.revalidator.slowdown = slowdown;
     }
 
     /// Examines released transactions and then new bundles, until the budget is exhausted.
     pub(super) fn examine_queued(&mut self, now: Timestamp, views: &Views) {
         let mut batch = None;
-        while self.examiner.budget.has_tokens(now) {
-            let examiner = &mut self.examiner;
-            let (hash, released) = match examiner.released.pop_front() {
+        while self.revalidator.budget.has_tokens(now) {
+            let revalidator = &mut self.revalidator;
+            let (hash, released) = match revalidator.released.pop_front() {
                 Some(waiter) => (waiter.bundle, Some(waiter.transaction_index)),
-                None => match examiner.arrivals.pop_front_if(|(time, _)| *time <= now) {
+                None => match revalidator.arrivals.pop_front_if(|(time, _)| *time <= now) {
                     Some((_, hash)) => (hash, None),
                     None => return,
                 },
@@ -206,9 +206,9 @@ impl BundlePool {
         };
         let mask: Mask = entry.get_open_mask()
             & released_index.map_or(!entry.blocked & !entry.unchecked, |index| 1 << index);
-        if mask == 0 || !self.examiner.budget.has_tokens(now) {
+        if mask == 0 || !self.revalidator.budget.has_tokens(now) {
             if let Some(index) = released_index {
-                self.examiner.unblock_transaction(entry, index);
+                self.revalidator.unblock_transaction(entry, index);
             }
             return;
         }
@@ -227,7 +227,7 @@ impl BundlePool {
             if transaction.ttl().is_some_and(|ttl| ttl < min_ttl) {
                 entry.ranking_only |= 1 << index;
             }
-            self.examiner
+            self.revalidator
                 .examine_transaction(now, batch, entry, (index, transaction));
         }
     }

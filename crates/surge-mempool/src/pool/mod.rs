@@ -27,7 +27,7 @@ use surge_core::{JobPriority, cost, restore_bundle};
 
 use self::{
     entry::{PoolEntry, has_spent_input},
-    examination::Examiner,
+    examination::BundleRevalidator,
 };
 use super::{
     JobOutput, MempoolJobResult,
@@ -45,14 +45,14 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(8);
 const LOST_EB_RETENTION: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
-pub(super) struct BundlePool {
+pub(super) struct BundleTable {
     config: Arc<ChainConfig>,
     entries: IndexMap<BundleHash, PoolEntry, RandomState>,
     /// Every entry once, in order of its next check.
     checks: VecDeque<(Timestamp, BundleHash)>,
     /// The origin, bundle and index of the unchecked transactions that no check has been queued for.
     new_unchecked: Vec<(ed25519::PublicKey, BundleHash, usize)>,
-    examiner: Examiner,
+    revalidator: BundleRevalidator,
     total_bytes: u64,
     /// When the pool was last searched for stalled bundles.
     eviction_time: Option<Timestamp>,
@@ -72,14 +72,14 @@ pub(super) struct BundlePool {
     dropped_hashes: IndexSet<BundleHash>,
 }
 
-impl BundlePool {
+impl BundleTable {
     pub fn new(config: Arc<ChainConfig>) -> Self {
         Self {
             config,
             entries: IndexMap::default(),
             checks: VecDeque::new(),
             new_unchecked: Vec::new(),
-            examiner: Examiner::new(),
+            revalidator: BundleRevalidator::new(),
             total_bytes: 0,
             eviction_time: None,
             next_sequence: 0,
@@ -149,7 +149,7 @@ impl BundlePool {
         self.checks.push_back((now + CHECK_INTERVAL, hash));
         // Most transactions wait longer for a slow quorum, and examining them all would slow it further.
         if !effects.is_cpu_scarce() {
-            self.examiner.add_bundle(now, hash);
+            self.revalidator.add_bundle(now, hash);
         }
         true
     }
@@ -186,7 +186,7 @@ impl BundlePool {
     fn remove_bundle(&mut self, hash: BundleHash) {
         if let Some(mut entry) = self.entries.swap_remove(&hash) {
             self.total_bytes -= entry.count_memory_bytes();
-            self.examiner.remove_bundle(&mut entry);
+            self.revalidator.remove_bundle(&mut entry);
             self.update_index((entry.sequence, None));
         }
     }
@@ -273,7 +273,7 @@ impl BundlePool {
                 self.selection_horizon = *median;
             }
         }
-        self.examiner.apply_change(change);
+        self.revalidator.apply_change(change);
         self.examine_queued(effects.now(), views);
     }
 
@@ -375,7 +375,7 @@ impl BundlePool {
     }
 
     pub fn blocked(&self) -> &BlockedTransactions {
-        &self.examiner.blocked
+        &self.revalidator.blocked
     }
 
     pub fn diffusion_time(&self) -> Duration {

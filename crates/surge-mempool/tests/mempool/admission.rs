@@ -364,8 +364,8 @@ fn a_replaced_transaction_stays_expired_while_the_work_budget_defers_its_replace
     node.publish_views();
     node.set_problems([]);
     node.advance_seconds(7);
-    let revived = (originals.iter()).filter(|original| node.get_expiry(original).is_none());
-    assert_eq!(revived.count(), 0);
+    let readmitted = (originals.iter()).filter(|original| node.get_expiry(original).is_none());
+    assert_eq!(readmitted.count(), 0);
     let sort_ids = std::collections::BTreeSet::from_iter;
     assert!(sort_ids(node.list_pending()) == sort_ids(collect_ids(&replacements)));
 

@@ -201,7 +201,7 @@ fn a_replay_or_a_snapshot_in_any_order_keeps_a_replacement() {
 }
 
 #[test]
-fn a_late_change_does_not_revive_a_confirmed_transaction() {
+fn a_late_change_does_not_readmit_a_confirmed_transaction() {
     let network = create_network();
     let [mut leader, mut follower] = create_members(&network);
     let parent = network.create_payment(0);

@@ -266,7 +266,7 @@ impl Model {
     }
 
     /// Checks that no admitted transaction stays expired or unlisted although it is valid.
-    fn check_revival(&mut self) {
+    fn check_readmission(&mut self) {
         self.node.advance_seconds(6);
         self.check_statuses();
         let listed = self.collect_listed();
@@ -290,7 +290,7 @@ fn submission_status_and_pending_outputs_agree_with_the_model() {
             model.apply_random_event();
             model.check_statuses();
             if step % 20 == 0 {
-                model.check_revival();
+                model.check_readmission();
             }
             if step == STEP_COUNT / 2 {
                 let node = &mut model.node;

@@ -6,7 +6,7 @@ use surge_mempool::TransactionState;
 use crate::{node::*, scripts::create_mints};
 
 #[test]
-fn a_deep_rollback_does_not_revive_a_replaced_payment() {
+fn a_deep_rollback_does_not_readmit_a_replaced_payment() {
     let network = create_network();
     let [mint, _] = create_mints(&network);
     for replacement in [create_bid(&network, 0, 200), mint] {
@@ -149,7 +149,7 @@ fn ancestors_in_an_uncommitted_endorser_block_are_recorded_with_their_descendant
 }
 
 #[test]
-fn an_expired_replacement_is_revived_before_the_payment_that_it_replaced() {
+fn an_expired_replacement_is_readmitted_before_the_payment_that_it_replaced() {
     let network = create_network();
     let mut node = TestNode::new(&network);
     let [original, replacement, rival] =

@@ -88,7 +88,7 @@ fn searches_for_the_descendants_of_a_rival_are_charged_to_the_work_budget() {
 }
 
 #[test]
-fn an_evicted_replacement_is_revived_before_the_payment_that_it_replaced() {
+fn an_evicted_replacement_is_readmitted_before_the_payment_that_it_replaced() {
     let network = create_network();
     let mut node = TestNode::new(&network);
     let [original, replacement, rival] =
@@ -102,13 +102,13 @@ fn an_evicted_replacement_is_revived_before_the_payment_that_it_replaced() {
     node.advance_seconds(6);
     assert!(
         node.get_expiry(&original).is_some(),
-        "the replaced payment was revived"
+        "the replaced payment was readmitted"
     );
     assert_eq!(node.get_expiry(&replacement), None);
 }
 
 #[test]
-fn a_replacement_with_an_expired_parent_is_revived_before_the_payment_that_it_replaced() {
+fn a_replacement_with_an_expired_parent_is_readmitted_before_the_payment_that_it_replaced() {
     let network = create_network();
     let mut node = TestNode::new(&network);
     let (original, parent) = (create_bid(&network, 0, 120), create_bid(&network, 1, 100));
@@ -125,13 +125,13 @@ fn a_replacement_with_an_expired_parent_is_revived_before_the_payment_that_it_re
     node.advance_seconds(6);
     assert!(
         node.get_expiry(&original).is_some(),
-        "the replaced payment was revived"
+        "the replaced payment was readmitted"
     );
     assert_eq!(node.get_expiry(&replacement), None);
 }
 
 #[test]
-fn the_last_of_many_replacements_is_revived_with_its_chain_of_ancestors() {
+fn the_last_of_many_replacements_is_readmitted_with_its_chain_of_ancestors() {
     let network = create_network();
     let (reference, output) = &network.funds[0];
     let mut chain = vec![network.create_payment(1)];
@@ -199,7 +199,7 @@ fn descendants_hold_their_inputs_while_a_rollback_exhausts_the_revalidation_budg
 }
 
 #[test]
-fn a_replacement_is_revived_although_the_root_of_its_long_ancestry_has_an_expired_rival() {
+fn a_replacement_is_readmitted_although_the_root_of_its_long_ancestry_has_an_expired_rival() {
     let network = create_network();
     let mut chain = vec![network.create_payment(1)];
     for index in 0..100 {

@@ -152,8 +152,8 @@ fn an_evicted_expiry_becomes_final_or_pending() {
     let descendant = network.create_child(&with_ttl);
     let contested =
         network.sign_transaction(begin_child(1).add_input(*contested_reference, contested_output));
-    let [revived, undecided] = [2, 3].map(|index| network.create_child(&parents[index]));
-    let orphans = [&with_ttl, &descendant, &contested, &revived, &undecided];
+    let [readmitted, undecided] = [2, 3].map(|index| network.create_child(&parents[index]));
+    let orphans = [&with_ttl, &descendant, &contested, &readmitted, &undecided];
     let get_finality = |node: &TestNode| {
         orphans.map(|orphan| node.get_expiry(orphan).map(|expiry| expiry.is_final))
     };
@@ -181,7 +181,7 @@ fn an_evicted_expiry_becomes_final_or_pending() {
         get_finality(&node),
         [Some(true), Some(true), Some(true), None, Some(false)]
     );
-    assert_eq!(node.select_all(), [revived.id()]);
+    assert_eq!(node.select_all(), [readmitted.id()]);
 }
 
 #[test]
@@ -232,7 +232,7 @@ fn child_of_an_admission_that_is_still_loading_is_not_invalid() {
 }
 
 #[test]
-fn a_revived_parent_is_bundled_before_its_child() {
+fn a_readmitted_parent_is_bundled_before_its_child() {
     let network = create_network();
     let mut node = TestNode::new(&network);
     let parent = network.create_payment(0);
@@ -251,7 +251,7 @@ fn a_revived_parent_is_bundled_before_its_child() {
 }
 
 #[test]
-fn a_revived_transaction_whose_bundle_has_expired_is_sent_again() {
+fn a_readmitted_transaction_whose_bundle_has_expired_is_sent_again() {
     let network = create_network();
     let mut node = TestNode::new(&network);
     let payment = network.create_payment(0);

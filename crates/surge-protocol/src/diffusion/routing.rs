@@ -183,7 +183,7 @@ impl Diffusion {
             let (peer, offers) = (request.peer, &mut self.gossip.offers);
             match request.key {
                 RequestKey::Bundle(id) if offers.get_holders(id).contains(peer) => {
-                    self.scheduler.mesh[peer].score.mark_suspected(now);
+                    self.scheduler.mesh[peer].score.start_stall_penalty(now);
                     offers.remove_holders(id, PeerSet::from_index(peer));
                 }
                 RequestKey::Chunk(key, _) => self.downloader.chunks.remove_holder(key, peer),

@@ -78,7 +78,7 @@ impl Diffusion {
         let id = ShortId::from(hash);
         // The second term bounds the decompression of useless bundles.
         let waste_bytes = size.max((bundle.size() + unresolved_bytes).div_ceil(2).into());
-        if self.is_premature(now, &bundle) {
+        if self.has_future_slot(now, &bundle) {
             return self
                 .scheduler
                 .discard_reply(now, RequestKey::Bundle(id), peer, waste_bytes);
@@ -260,11 +260,11 @@ impl Diffusion {
     /// Returns whether `bundle` is neither expired, nor from the future, nor needed only as history.
     fn is_fresh(&self, now: Timestamp, bundle: &Bundle) -> bool {
         !bundle.is_expired(&self.config, self.config.get_slot(now))
-            && !self.is_premature(now, bundle)
+            && !self.has_future_slot(now, bundle)
             && !self.downloader.is_history(bundle.hash())
     }
 
-    fn is_premature(&self, now: Timestamp, bundle: &Bundle) -> bool {
+    fn has_future_slot(&self, now: Timestamp, bundle: &Bundle) -> bool {
         bundle.slot() > self.config.get_slot(now + MAX_CLOCK_SKEW)
     }
 }

@@ -16,7 +16,7 @@ use surge_consensus::{
 use surge_core::ChainView;
 use surge_ledger::{Coin, PoolId};
 
-use crate::{Effects, votes::VotePool};
+use crate::{Effects, votes::VoteAggregator};
 
 /// Lets the next committee vouch for the target of each round, including pools that have no seat
 /// yet or whose votes a certificate omits.
@@ -45,7 +45,7 @@ impl Heartbeats {
         effects: &mut Effects,
         view: &ChainView,
         target: Checkpoint,
-        votes: &mut VotePool,
+        votes: &mut VoteAggregator,
         keys: Option<&PoolKeys>,
     ) {
         if self.open_target != Some((target, keys.is_some()))
@@ -130,7 +130,7 @@ impl Handover {
 /// rules that out. Under protocol version 1, the source's committee may be confirming too.
 pub(super) fn has_every_majority(
     config: &ChainConfig,
-    votes: &VotePool,
+    votes: &VoteAggregator,
     handover: &Handover,
     target: &AppliedBlock,
     link: &CheckpointLink,

@@ -1,16 +1,16 @@
 //! Runs the checkpoint rounds and keeps the newest justified and finalized checkpoints.
 //!
-//! Certificates come from the node's own [`VotePool`] or from peers, which send their newest ones
+//! Certificates come from the node's own [`VoteAggregator`] or from peers, which send their newest ones
 //! on every change. A certificate is verified against a committee that the confirmed block
 //! determines, then stored, and only then relayed or applied to the chain.
 
 mod catch_up;
-mod departures;
 mod era;
 mod evidence;
 mod exchange;
 mod history_filter;
 mod message;
+mod nominee_rollbacks;
 mod proofs;
 mod rounds;
 mod signing_record;
@@ -32,12 +32,12 @@ pub use message::FinalityMessage;
 pub use signing_record::SigningRecord;
 
 use crate::chain::Checkpoints;
-use crate::votes::VotePool;
+use crate::votes::VoteAggregator;
 use crate::{Effects, Output};
 use catch_up::CatchUp;
-use departures::DepartureDetector;
 use era::InstalledRestart;
 use exchange::Peer;
+use nominee_rollbacks::NomineeRollbackDetector;
 use proofs::Proofs;
 use rounds::Rounds;
 use surge_core::{
@@ -121,7 +121,7 @@ impl Finality {
                 config.clone(),
                 signing_floor,
                 stored_round,
-                DepartureDetector::new(pool_id, recovered, durable.state.justified),
+                NomineeRollbackDetector::new(pool_id, recovered, durable.state.justified),
                 record.cool_down_end_round,
             ),
             recorded,
@@ -353,13 +353,13 @@ impl Finality {
         effects: &mut Effects,
         view: &ChainView,
         unexecuted_slots: &[Slot],
-        votes: &mut VotePool,
+        votes: &mut VoteAggregator,
         keys: Option<&PoolKeys>,
     ) {
         self.rewrite_stale_record(effects, view);
         self.send_due_status(effects);
         if let Some(keys) = keys {
-            self.rounds.departures.finish_replay();
+            self.rounds.nominee_rollbacks.finish_replay();
             self.resolve_unknown_votes(effects, view, keys.pool_id);
         }
         let keys = keys.filter(|_| !self.has_unknown_votes());

@@ -11,12 +11,13 @@ use surge_ledger::{PoolId, Slot};
 
 use super::{
     Proofs,
-    departures::DepartureDetector,
     evidence::{Handover, Heartbeats, has_every_majority},
-    get_committee, get_max_snapshot_index, steps,
+    get_committee, get_max_snapshot_index,
+    nominee_rollbacks::NomineeRollbackDetector,
+    steps,
 };
 use crate::Effects;
-use crate::votes::VotePool;
+use crate::votes::VoteAggregator;
 
 /// Depth is counted from the newest block that is this many times Δ older than the round. Counting
 /// from the tip would split the vote whenever a block is in transit at the start of a round.
@@ -41,7 +42,7 @@ pub(super) struct Rounds {
     unobserved_time: Option<Timestamp>,
     /// The round of the newest certificate that the store or the signing record had at the start.
     stored_round: Round,
-    pub departures: DepartureDetector,
+    pub nominee_rollbacks: NomineeRollbackDetector,
     /// In the genesis's series.
     pub cool_down_end_round: Round,
     /// The link of `open_link`'s round with its nominee, if pools in a cool-down may omit that.
@@ -55,7 +56,7 @@ impl Rounds {
         config: Arc<ChainConfig>,
         signing_floor: Timestamp,
         stored_round: Round,
-        departures: DepartureDetector,
+        nominee_rollbacks: NomineeRollbackDetector,
         cool_down_end_round: Round,
     ) -> Self {
         Self {
@@ -68,7 +69,7 @@ impl Rounds {
             evidence_round: None,
             unobserved_time: None,
             stored_round,
-            departures,
+            nominee_rollbacks,
             cool_down_end_round,
             contested_link: None,
             cool_down_round: None,
@@ -83,7 +84,7 @@ impl Rounds {
         proofs: &Proofs,
         view: &ChainView,
         unexecuted_slots: &[Slot],
-        votes: &mut VotePool,
+        votes: &mut VoteAggregator,
         keys: Option<&PoolKeys>,
     ) {
         let state = &proofs.state;
@@ -160,7 +161,7 @@ impl Rounds {
         &mut self,
         effects: &mut Effects,
         link: CheckpointLink,
-        votes: &mut VotePool,
+        votes: &mut VoteAggregator,
         keys: Option<&PoolKeys>,
     ) {
         if let Some(keys) = keys
@@ -197,7 +198,7 @@ impl Rounds {
             }
             return;
         }
-        if self.departures.has_left_nominee(view, certificate) {
+        if self.nominee_rollbacks.has_left_nominee(view, certificate) {
             self.cool_down_end_round = round + round_count;
             tracing::warn!(
                 link.target.round,
@@ -221,7 +222,7 @@ impl Rounds {
         &mut self,
         state: &FinalityState,
         view: &ChainView,
-        votes: &VotePool,
+        votes: &VoteAggregator,
     ) -> Option<(CheckpointLink, Bitmap)> {
         let (link, _) = self.open_link?;
         let (committee, round) = (get_committee(view, &link)?, link.target.round);
@@ -268,7 +269,7 @@ impl Rounds {
         &mut self,
         checkpoint: Checkpoint,
         voters: Option<(&CheckpointLink, &Bitmap)>,
-        votes: &VotePool,
+        votes: &VoteAggregator,
         view: &ChainView,
         unexecuted_count: Height,
     ) {

@@ -15,14 +15,14 @@ use surge_consensus::{
 use surge_core::ChainView;
 
 use super::get_committee;
-use crate::{Effects, votes::VotePool};
+use crate::{Effects, votes::VoteAggregator};
 
 /// Opens the steps that follow a certificate on `link`, and returns the link of the first.
 pub(super) fn open_steps(
     config: &ChainConfig,
     effects: &mut Effects,
     view: &ChainView,
-    votes: &mut VotePool,
+    votes: &mut VoteAggregator,
     link: &CheckpointLink,
 ) -> Option<CheckpointLink> {
     let nominee = find_nominee(config, view, link)?;

@@ -24,7 +24,7 @@ use crate::{
     peers::PeerManager,
     production::{Producer, Sources},
     sync::Synchronizer,
-    votes::VotePool,
+    votes::VoteAggregator,
 };
 
 /// A pool or relay. See [`StateMachine`] for how to drive it.
@@ -43,7 +43,7 @@ pub struct Node {
     mempool: Mempool,
     chain: Chain,
     endorsement: Endorsement,
-    votes: VotePool,
+    votes: VoteAggregator,
     finality: Finality,
     producer: Producer,
     sync: Synchronizer,
@@ -153,7 +153,7 @@ impl Node {
             sync,
             endorsement: Endorsement::new(&effects, config.clone(), view, signing_floor),
             mempool,
-            votes: VotePool::new(config.clone()),
+            votes: VoteAggregator::new(config.clone()),
             producer: Producer::new(config.clone(), &limits.base.timing, signing_floor),
             config,
             settings,
@@ -262,8 +262,8 @@ impl Node {
             job_wait: effects
                 .jobs
                 .get_delay(effects.now, surge_core::JobPriority::Unreferenced),
-            is_release_throttled: self.diffusion.is_lending_uplink(effects),
-            throttle_delay: self.diffusion.get_loan_delay(effects.now),
+            is_release_throttled: self.diffusion.is_release_throttled(effects),
+            throttle_delay: self.diffusion.get_throttle_delay(effects.now),
             checkpoint_age: self
                 .health
                 .progress
@@ -363,7 +363,7 @@ impl Node {
     }
 
     fn handle_written(&mut self) {
-        while let Some(product) = self.producer.poll_product(&self.effects) {
+        while let Some(product) = self.producer.poll_signed_message(&self.effects) {
             self.publish_product(product);
         }
         let effects = &mut self.effects;

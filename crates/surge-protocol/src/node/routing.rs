@@ -10,7 +10,7 @@ use crate::{
     diffusion::{BodyOutline, Demand, DiffusionEvent},
     endorsement::EndorsementEvent,
     peers::PeerEvent,
-    production::Product,
+    production::SignedMessage,
     votes::VoteEvent,
 };
 
@@ -40,10 +40,10 @@ impl Node {
         }
     }
 
-    pub(super) fn publish_product(&mut self, product: Product) {
+    pub(super) fn publish_product(&mut self, product: SignedMessage) {
         let effects = &mut self.effects;
         match product {
-            Product::Block {
+            SignedMessage::Block {
                 header,
                 body,
                 body_bundles,
@@ -66,7 +66,7 @@ impl Node {
                     effects.notify(Notification::BlockForgedEmpty(header.hash()));
                 }
             }
-            Product::FollowUp {
+            SignedMessage::FollowUp {
                 follow_up,
                 slot,
                 data,

@@ -40,7 +40,7 @@ pub struct ProductionJobResult {
 
 /// A signed message that is on disk and may be sent.
 #[derive(Debug)]
-pub(crate) enum Product {
+pub(crate) enum SignedMessage {
     Block {
         header: Header,
         body: BlockBody,
@@ -86,7 +86,7 @@ pub(crate) struct Producer {
     blocked_slots: BTreeMap<Slot, Timestamp>,
     /// The height of the last signed block, and until when the next one waits for its adoption.
     last_block: (Height, Timestamp),
-    unwritten: VecDeque<(WriteTicket, Product)>,
+    unwritten: VecDeque<(WriteTicket, SignedMessage)>,
     forged_count: u64,
     lost_slot_count: u64,
     gap_skipped_count: u64,
@@ -333,7 +333,7 @@ impl Producer {
                     (
                         SignedKind::Header,
                         header.bytes().clone(),
-                        Product::Block {
+                        SignedMessage::Block {
                             header,
                             body,
                             body_bundles,
@@ -353,7 +353,7 @@ impl Producer {
                     (
                         SignedKind::FollowUp,
                         bytes,
-                        Product::FollowUp {
+                        SignedMessage::FollowUp {
                             follow_up,
                             slot,
                             data,
@@ -372,7 +372,7 @@ impl Producer {
         true
     }
 
-    pub fn poll_product(&mut self, effects: &Effects) -> Option<Product> {
+    pub fn poll_signed_message(&mut self, effects: &Effects) -> Option<SignedMessage> {
         let (_, product) = self
             .unwritten
             .pop_front_if(|(ticket, _)| effects.is_signature_durable(*ticket))?;

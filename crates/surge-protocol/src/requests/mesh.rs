@@ -20,7 +20,7 @@ use surge_core::{PeerId, PeerInfo, Priority, TICK_INTERVAL, TokenBucket};
 
 use super::{
     CONGESTED_QUEUE_DELAY, MAX_PENDING_REQUESTS, MIN_TIMEOUT, Peer, PeerIndex, PeerSet,
-    SPECULATIVE_LINK_SHARE, create_allowance, loan::UplinkLoan, peer::POOL_DOWNLOAD_RATIO,
+    SPECULATIVE_LINK_SHARE, create_allowance, peer::POOL_DOWNLOAD_RATIO, throttle::ReleaseThrottle,
 };
 use crate::{Effects, Message};
 
@@ -66,7 +66,7 @@ pub(crate) struct Mesh {
     members: PeerSet,
     link_bytes_per_s: u64,
     unearned_allowance: TokenBucket,
-    pub loan: UplinkLoan,
+    pub throttle: ReleaseThrottle,
     producer_allowance: TokenBucket,
     /// Estimated bytes that wait for the uplink, above and at [`Priority::History`].
     uplink_queue_bytes: u64,
@@ -90,7 +90,7 @@ impl Mesh {
             link_bytes_per_s,
             unearned_allowance: create_allowance(link_bytes_per_s, SPECULATIVE_LINK_SHARE),
             producer_allowance: create_allowance(link_bytes_per_s, PRODUCER_LINK_SHARE),
-            loan: UplinkLoan::default(),
+            throttle: ReleaseThrottle::default(),
             uplink_queue_bytes: 0,
             history_queue_bytes: 0,
             unreferenced_queue_bytes: 0,
@@ -245,7 +245,7 @@ impl Mesh {
         // A write set is useless without its manifest and body, of which a full uplink would refuse most.
         let is_chain_data = message.is_catch_up_data()
             || !self[index].has_stake && !message.is_bundle() && priority != Priority::History;
-        if is_chain_data && self.loan.try_take_priority(effects.now, transfer_time) {
+        if is_chain_data && self.throttle.try_take_priority(effects.now, transfer_time) {
             // Peers without stake do not get their share of the uplink on top of that.
             if !self[index].has_stake {
                 self.unearned_allowance.take(effects.now, bytes);
@@ -265,9 +265,9 @@ impl Mesh {
             }
             false => self.admit_request(effects.now, index, priority, bytes),
         };
-        // A refusal counts too: a peer that gets less than the spare uplink would never start a loan.
+        // A refusal counts too: a peer that gets less than the spare uplink would never start a throttle.
         if message.is_catch_up_data() {
-            self.loan.record_reply(effects.now, transfer_time);
+            self.throttle.record_reply(effects.now, transfer_time);
         }
         self.refusal_count += u64::from(priority.is_none());
         if message.is_bundle() && priority.is_some_and(|priority| priority != Priority::History) {
@@ -328,7 +328,7 @@ impl Mesh {
         let peer = &mut self.peers[index];
         if peer.is_own_producer {
             // Its pool would be cut off, and no other peer could take its role.
-            peer.score.mark_suspected(now);
+            peer.score.start_stall_penalty(now);
         } else if let Some(bytes) = peer.score.record_timeout(now, timeout)
             && (self.has_spare_pool || !peer.has_stake)
         {

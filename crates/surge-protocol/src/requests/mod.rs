@@ -8,11 +8,11 @@
 
 mod downlink_queue;
 mod keys;
-mod loan;
 mod mesh;
 mod peer;
 mod peer_set;
 mod score;
+mod throttle;
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -158,13 +158,13 @@ impl Peer {
 
     /// Returns whether the peer has stake or has delivered, and has not just failed a request.
     pub fn is_reliable(&self, now: Timestamp) -> bool {
-        (self.has_stake || self.score.has_delivered) && !self.score.is_suspected(now)
+        (self.has_stake || self.score.has_delivered) && !self.score.has_stall_penalty(now)
     }
 
     /// Like [`Self::is_reliable`], but stake does not suffice. If any other peer's reply is late, a
     /// second peer is asked at once.
     pub fn is_proven(&self, now: Timestamp) -> bool {
-        self.score.has_delivered && !self.score.is_suspected(now)
+        self.score.has_delivered && !self.score.has_stall_penalty(now)
     }
 
     /// Like [`Self::is_reliable`], but a busy peer that is only late with bundles still relays chunks.

@@ -11,7 +11,7 @@ use surge_core::TokenBucket;
 use super::{MIN_TIMEOUT, create_allowance};
 
 /// Time after a failed request for which a peer ranks last and gets one request at a time.
-const SUSPICION_DURATION: Duration = Duration::from_secs(3);
+const STALL_PENALTY_DURATION: Duration = Duration::from_secs(3);
 /// Share of the link, and its burst in seconds, for a peer's messages that are not useful data.
 const OVERHEAD_LINK_SHARE: (u64, u64) = (25, 40);
 /// This many stalls cost that whole burst.
@@ -25,7 +25,7 @@ pub(crate) struct PeerScore {
     pub has_delivered: bool,
     /// The smoothed time by which its replies miss their expected arrival.
     pub lateness: Duration,
-    suspected_until: Timestamp,
+    stall_penalty_end_time: Timestamp,
     stalled_at: Timestamp,
 }
 
@@ -35,13 +35,13 @@ impl PeerScore {
             allowance: create_allowance(link_bytes_per_s, OVERHEAD_LINK_SHARE),
             has_delivered: false,
             lateness: Duration::ZERO,
-            suspected_until: Timestamp::default(),
+            stall_penalty_end_time: Timestamp::default(),
             stalled_at: Timestamp::default(),
         }
     }
 
-    pub fn is_suspected(&self, now: Timestamp) -> bool {
-        now < self.suspected_until
+    pub fn has_stall_penalty(&self, now: Timestamp) -> bool {
+        now < self.stall_penalty_end_time
     }
 
     /// Returns whether a request has timed out, and the peer has answered none since.
@@ -49,8 +49,8 @@ impl PeerScore {
         !self.has_delivered && self.stalled_at > Timestamp::default()
     }
 
-    pub fn mark_suspected(&mut self, now: Timestamp) {
-        self.suspected_until = now + SUSPICION_DURATION;
+    pub fn start_stall_penalty(&mut self, now: Timestamp) {
+        self.stall_penalty_end_time = now + STALL_PENALTY_DURATION;
     }
 
     pub fn record_lateness(&mut self, lateness: Duration) {
@@ -75,7 +75,7 @@ impl PeerScore {
         if std::mem::take(&mut self.has_delivered) && timeout > MIN_TIMEOUT {
             return None;
         }
-        self.mark_suspected(now);
+        self.start_stall_penalty(now);
         Some(self.allowance.capacity() / MAX_STALL_COUNT)
     }
 }

@@ -15,7 +15,7 @@ use crate::Job;
 /// CPU time to decompress one signature and add it to an aggregate.
 const AGGREGATE_VOTE_COST: Duration = Duration::from_micros(20);
 
-/// The result of a job that [`VotePool`](super::VotePool) spawned.
+/// The result of a job that [`VoteAggregator`](super::VoteAggregator) spawned.
 #[derive(Clone, Debug)]
 pub struct VoteJobResult {
     pub(super) subject: VoteSubject,

@@ -1,10 +1,10 @@
-//! The counters and gauges of [`VotePool`].
+//! The counters and gauges of [`VoteAggregator`].
 
 use surge_core::{Metric, list_metrics};
 
-use super::VotePool;
+use super::VoteAggregator;
 
-impl VotePool {
+impl VoteAggregator {
     /// Appends this component's counters and gauges.
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         metrics.extend(list_metrics! {

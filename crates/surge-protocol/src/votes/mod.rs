@@ -53,7 +53,7 @@ const MAX_OPEN_SUBJECTS: usize = 1_024;
 /// Period at which expired subjects are closed and the reply limit of each peer is renewed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
-/// What [`VotePool`] reports to the node.
+/// What [`VoteAggregator`] reports to the node.
 #[derive(Clone, Debug)]
 pub enum VoteEvent {
     /// An open subject has a valid certificate. Reported once per subject.
@@ -74,7 +74,7 @@ struct Counters {
 
 /// The votes and certificates of all open subjects.
 #[derive(Debug)]
-pub struct VotePool {
+pub struct VoteAggregator {
     config: Arc<ChainConfig>,
     peers: PeerSet,
     /// Every open subject. Each is also in either `collectors` or `certificates`.
@@ -92,7 +92,7 @@ pub struct VotePool {
     counters: Counters,
 }
 
-impl VotePool {
+impl VoteAggregator {
     /// Creates a pool with no peer and no open subject.
     pub fn new(config: Arc<ChainConfig>) -> Self {
         Self {

@@ -16,7 +16,7 @@ use surge_crypto::{Hash32, codec};
 use surge_protocol::finality::Finality;
 use surge_protocol::peers::PeerClass;
 use surge_protocol::testing::{self, EventQueue, TICK};
-use surge_protocol::votes::{VoteCache, VoteEvent, VotePool};
+use surge_protocol::votes::{VoteAggregator, VoteCache, VoteEvent};
 use surge_protocol::{Effects, Event, JobContext, JobResult, Message, Output};
 
 pub const WRITE_LATENCY: Duration = Duration::from_millis(10);
@@ -27,7 +27,7 @@ const PACKET_PAYLOAD_BYTES: usize = 1_400;
 
 pub struct TestNode {
     pub effects: Effects,
-    pub votes: VotePool,
+    pub votes: VoteAggregator,
     pub finality: Finality,
     pub view: ChainView,
     pub keys: NodeKeys,
@@ -161,7 +161,7 @@ impl Network {
                 now,
                 Hash32::digest(&keys.node_key.public_key().0).0,
             ),
-            votes: VotePool::new(config.clone()),
+            votes: VoteAggregator::new(config.clone()),
             finality: Finality::new(config.clone(), None, &recovered, Default::default(), now),
             view: ChainView::new(chain[0].clone()),
             keys,
@@ -259,7 +259,7 @@ impl Network {
             finalized: node.store.get_finality_proof(Height::MAX).unwrap(),
             ..RecoveredState::from_genesis(self.chain[0].clone())
         };
-        node.votes = VotePool::new(self.config.clone());
+        node.votes = VoteAggregator::new(self.config.clone());
         node.finality = Finality::new(
             self.config.clone(),
             None,

@@ -20,7 +20,7 @@ pub(super) struct Backoff {
 impl Client {
     /// A prepared load cannot be rebuilt, and its chains must be retried together.
     pub(super) fn uses_backoff(&self) -> bool {
-        !self.is_impatient && !self.is_prepared()
+        !self.is_backoff_disabled && !self.is_prepared()
     }
 
     pub(super) fn update_backoff(&mut self, key: SubmissionKey, attempt: &Attempt) {

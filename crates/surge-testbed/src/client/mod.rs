@@ -108,7 +108,7 @@ pub struct Client {
     retry_queue: BTreeSet<SubmissionKey>,
     /// Before this time, only a tick scans `retry_queue`.
     next_retry_scan_ms: RunTime,
-    is_impatient: bool,
+    is_backoff_disabled: bool,
     backoffs: HashMap<SubmissionKey, backoff::Backoff>,
     /// The deferred and refused rows that the generator has yet to yield again.
     awaited_rows: BTreeSet<u32>,
@@ -154,7 +154,7 @@ impl Client {
             open_transactions: BTreeMap::new(),
             retry_queue: BTreeSet::new(),
             next_retry_scan_ms: 0,
-            is_impatient: plan.scenario.load.impatient_clients,
+            is_backoff_disabled: plan.scenario.load.disable_backoff,
             backoffs: HashMap::default(),
             awaited_rows: BTreeSet::new(),
             held_rows: BTreeSet::new(),

@@ -666,10 +666,12 @@ fn row_expectations_apply_to_each_selection_and_window() {
 }
 
 #[test]
-fn retries_back_off_unless_clients_are_impatient() {
-    for (is_impatient, expected) in [(false, vec![1, 2, 4, 8, 12]), (true, (1..=12).collect())] {
+fn retries_back_off_unless_backoff_is_disabled() {
+    for (is_backoff_disabled, expected) in
+        [(false, vec![1, 2, 4, 8, 12]), (true, (1..=12).collect())]
+    {
         let mut fixture = Fixture::new();
-        fixture.client.is_impatient = is_impatient;
+        fixture.client.is_backoff_disabled = is_backoff_disabled;
         fixture.submit_row(0, Answer::Invalid);
         let retry_times_s = (1..=12).filter(|_| {
             fixture.advance_time(1_000);

@@ -67,7 +67,8 @@ pub struct LoadConfig {
     /// Whether clients build on rows that no node has admitted, retry without backoff, and never
     /// raise a fee. Off, because their retries dominate an overload; turn it on to test a node
     /// against such clients (`journal/testbed-clients.md`).
-    pub impatient_clients: bool,
+    #[serde(alias = "impatient_clients")]
+    pub disable_backoff: bool,
     /// Whether cancellations, settlements and liquidations run the example exchange's validators.
     pub use_validators: bool,
     /// Whether each transaction is padded to its row's size. Without padding, wallets have base
@@ -99,7 +100,7 @@ impl Default for LoadConfig {
             market_zipf_exponent: 1.0,
             idle_output_count: 0,
             resend_after_s: None,
-            impatient_clients: false,
+            disable_backoff: false,
             use_validators: false,
             padding: true,
             exchange: None,
@@ -130,7 +131,7 @@ pub struct Workload {
     uses_validators: bool,
     /// Whether the first transaction of each batcher registers its account.
     uses_accounts: bool,
-    has_impatient_clients: bool,
+    is_backoff_disabled: bool,
     has_padding: bool,
 }
 
@@ -170,7 +171,7 @@ impl Workload {
             upgrade: config.upgrade.clone(),
             exchange,
             uses_validators: config.runs_validators(),
-            has_impatient_clients: config.impatient_clients,
+            is_backoff_disabled: config.disable_backoff,
             has_padding: config.padding,
         })
     }

@@ -97,7 +97,7 @@ impl Publisher {
     ) -> PeerSet {
         let allowance = &mut self.push_allowance;
         let mut copy_count = 0;
-        let max_count = if mesh.loan.is_active(effects.now) {
+        let max_count = if mesh.throttle.is_active(effects.now) {
             1
         } else {
             SAMPLE_PEER_COUNT
@@ -155,7 +155,7 @@ impl Publisher {
                 pushed
                     .targets
                     .iter()
-                    .for_each(|peer| mesh[peer].score.mark_suspected(now));
+                    .for_each(|peer| mesh[peer].score.start_stall_penalty(now));
                 pushed.push_copy(effects, mesh);
             }
             pushed.due_at = now + get_spread_timeout(effects);

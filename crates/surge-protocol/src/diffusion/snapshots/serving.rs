@@ -22,8 +22,8 @@ const DOWNLOAD_TIME_FACTOR: u32 = 3;
 impl Diffusion {
     /// Returns whether the node's own bundles must leave most of the uplink to peers that catch up,
     /// or to its queue. Bundles that wait there are sent again, which lengthens it further.
-    pub fn is_lending_uplink(&self, effects: &Effects) -> bool {
-        self.scheduler.mesh.loan.is_active(effects.now) || self.scheduler.mesh.is_uplink_full()
+    pub fn is_release_throttled(&self, effects: &Effects) -> bool {
+        self.scheduler.mesh.throttle.is_active(effects.now) || self.scheduler.mesh.is_uplink_full()
     }
 
     pub(super) fn offer_snapshot(

@@ -326,7 +326,7 @@ fn one_peer_that_requests_beyond_its_share_does_not_slow_the_release() {
         node.receive_message(1, request.clone());
         node.diffusion.scheduler.mesh[0].deficit_bytes = 0;
         assert!(
-            tick < 100 || !node.diffusion.is_lending_uplink(&node.effects),
+            tick < 100 || !node.diffusion.is_release_throttled(&node.effects),
             "tick {tick}"
         );
     }

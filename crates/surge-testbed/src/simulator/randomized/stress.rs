@@ -148,7 +148,7 @@ impl StressGenerator {
     }
 
     pub fn generate_client_settings(&self) -> Table {
-        toml! { impatient_clients = (self.open_stream(Stream::Clients, 0.3).is_some()) }
+        toml! { disable_backoff = (self.open_stream(Stream::Clients, 0.3).is_some()) }
     }
 
     /// Chains of up to about 200 transactions, in which descendants may outbid their ancestors.

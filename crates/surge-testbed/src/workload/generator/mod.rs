@@ -115,7 +115,7 @@ impl<'a> LoadGenerator<'a> {
     pub(super) fn with_feedback(mut self) -> Self {
         self.holdings.states = RowStates::new(self.workload.row_count());
         self.id_prefixes = Some(HashSet::default());
-        self.waits_for_admission = !self.workload.has_impatient_clients;
+        self.waits_for_admission = !self.workload.is_backoff_disabled;
         self
     }
 

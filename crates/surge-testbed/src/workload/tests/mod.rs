@@ -163,7 +163,7 @@ fn batcher_settles_only_visible_orders_and_retries_those_of_a_lost_settlement() 
     std::fs::write(&file, format!("{HEADER}\n{}", rows.join("\n"))).unwrap();
     let load = LoadConfig {
         trace: Some(file.path().into()),
-        impatient_clients: true,
+        disable_backoff: true,
         ..LoadConfig::default()
     };
     let workload = Workload::new(&load, 1, 2).unwrap();
@@ -431,4 +431,10 @@ fn load_without_padding_has_base_addresses_tokens_and_single_use_keys() {
             > payment_values.len() / 3
     );
     assert!(sizes.len() > 10 && sizes.last() < Some(&800), "{sizes:?}");
+}
+
+#[test]
+fn the_released_name_of_disable_backoff_is_accepted() {
+    let config: LoadConfig = toml::from_str("impatient_clients = true").unwrap();
+    assert!(config.disable_backoff);
 }

@@ -9,14 +9,14 @@ use surge_ledger::PoolId;
 use super::get_committee;
 
 #[derive(Debug)]
-pub(super) struct DepartureDetector {
+pub(super) struct NomineeRollbackDetector {
     pool_id: Option<PoolId>,
     /// The stored blocks that no longest stored chain contains. They replace the view until the node
     /// has caught up, because the view also omits the blocks that it has yet to replay.
     orphaned_hashes: Option<BTreeSet<BlockHash>>,
 }
 
-impl DepartureDetector {
+impl NomineeRollbackDetector {
     pub fn new(pool_id: Option<PoolId>, recovered: &RecoveredState, justified: Checkpoint) -> Self {
         let base = match justified.height > recovered.confirmed.height {
             true => justified.block,

@@ -12,10 +12,10 @@ use super::Mempool;
 use crate::Effects;
 
 /// Most expiries that are tried for one valid expiry. The others are either invalid, or valid and so
-/// tried in their own turn. Without this bound, each revival could revalidate all expiries.
+/// tried in their own turn. Without this bound, each readmission could revalidate all expiries.
 const MAX_PREDECESSOR_COUNT: usize = 32;
 
-/// The state of the searches for predecessors in one call of [`Mempool::revive_expiries`].
+/// The state of the searches for predecessors in one call of [`Mempool::readmit_expired_transactions`].
 #[derive(Default)]
 struct PredecessorSearch {
     visited_ids: HashSet<TransactionId>,
@@ -30,7 +30,7 @@ impl Mempool {
     }
 
     /// Makes the valid expiries pending again. One with a rival waits until no evicted expiry is due.
-    pub(super) fn revive_expiries(&mut self, effects: &Effects) {
+    pub(super) fn readmit_expired_transactions(&mut self, effects: &Effects) {
         if self.may_lack_replacement() {
             return;
         }
@@ -38,12 +38,12 @@ impl Mempool {
         if !self.expiries.evicted.has_due_expiry() {
             std::mem::swap(&mut resumed_ids, &mut self.expiries.postponed_ids);
             self.expiries
-                .revivable_ids
+                .readmissible_ids
                 .extend(resumed_ids.iter().copied());
         }
         let (mut candidates, mut search) = (BTreeSet::new(), PredecessorSearch::default());
         while !self.may_lack_replacement() {
-            for id in std::mem::take(&mut self.expiries.revivable_ids) {
+            for id in std::mem::take(&mut self.expiries.readmissible_ids) {
                 if let Some(entry) = self.local.get_entry(&id)
                     && !self.expiries.postponed_ids.contains(&id)
                 {
@@ -56,17 +56,17 @@ impl Mempool {
                 break;
             };
             let reads_evicted = !resumed_ids.contains(&id);
-            if !self.revive_in_order(effects, id, &mut search, reads_evicted, is_first_attempt) {
+            if !self.readmit_in_order(effects, id, &mut search, reads_evicted, is_first_attempt) {
                 // The valid ones of its remote predecessors are among the other candidates.
                 candidates.insert((false, is_uncontested, fee, id));
             }
         }
-        (self.expiries.revivable_ids).extend(candidates.into_iter().map(|(.., id)| id));
+        (self.expiries.readmissible_ids).extend(candidates.into_iter().map(|(.., id)| id));
     }
 
     /// Tries `root` after its predecessors. With `reads_evicted`, the evicted ones become due.
     /// A first attempt returns false instead, if it cannot try all predecessors.
-    fn revive_in_order(
+    fn readmit_in_order(
         &mut self,
         effects: &Effects,
         root: TransactionId,
@@ -82,7 +82,7 @@ impl Mempool {
         let mut stack = vec![(root, visited_ids.contains(&root))];
         while let Some((id, is_expanded)) = stack.pop() {
             if is_expanded {
-                self.revive_expiry(effects, id, reads_evicted);
+                self.readmit_expiry(effects, id, reads_evicted);
             } else if !visited_ids.contains(&id)
                 && let (parent_ids, rival_ids) = self.list_predecessors(id)
                 && !parent_ids.is_empty()
@@ -107,7 +107,7 @@ impl Mempool {
         true
     }
 
-    fn revive_expiry(&mut self, effects: &Effects, id: TransactionId, reads_evicted: bool) {
+    fn readmit_expiry(&mut self, effects: &Effects, id: TransactionId, reads_evicted: bool) {
         match self.local.get_stage(&id) {
             None if reads_evicted => _ = self.expiries.evicted.index.mark_due(id),
             Some(stage) if stage.is_expired() => {
@@ -115,8 +115,8 @@ impl Mempool {
                 if !rival_ids.is_empty() && self.expiries.evicted.has_due_expiry() {
                     self.expiries.postponed_ids.insert(id);
                 } else {
-                    let revived_id = (!self.may_lack_replacement()).then_some(id);
-                    self.derive_stages(effects, vec![id], revived_id);
+                    let readmitted_id = (!self.may_lack_replacement()).then_some(id);
+                    self.derive_stages(effects, vec![id], readmitted_id);
                 }
             }
             _ => {}

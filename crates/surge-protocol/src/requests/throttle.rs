@@ -13,26 +13,26 @@ use std::time::Duration;
 use surge_consensus::Timestamp;
 use surge_core::TokenBucket;
 
-/// The longest loan, which bounds the delay that any peers can cause. It takes ten times as long to
+/// The longest throttle, which bounds the delay that any peers can cause. It takes ten times as long to
 /// earn it back.
-const MAX_LOAN_MS: u64 = 45_000;
+const MAX_THROTTLE_MS: u64 = 45_000;
 
 #[derive(Debug)]
-pub(crate) struct UplinkLoan {
+pub(crate) struct ReleaseThrottle {
     allowance_ms: TokenBucket,
     /// A fifth of the uplink, which is spare in a surge and lets a peer follow it by write sets.
     spare_us: TokenBucket,
-    /// Uplink time for which replies may overtake the backlog that a loan has left.
+    /// Uplink time for which replies may overtake the backlog that a throttle has left.
     priority_us: u64,
     end_time: Timestamp,
-    /// When the gateway has sent the backlog that loans have caused.
+    /// When the gateway has sent the backlog that throttles have caused.
     recovery_time: Timestamp,
 }
 
-impl Default for UplinkLoan {
+impl Default for ReleaseThrottle {
     fn default() -> Self {
         Self {
-            allowance_ms: TokenBucket::new(100, MAX_LOAN_MS),
+            allowance_ms: TokenBucket::new(100, MAX_THROTTLE_MS),
             spare_us: TokenBucket::new(200_000, 1_000_000),
             priority_us: 0,
             end_time: Timestamp::default(),
@@ -41,11 +41,11 @@ impl Default for UplinkLoan {
     }
 }
 
-impl UplinkLoan {
+impl ReleaseThrottle {
     /// Records a snapshot part or a write set segment that occupies the uplink for `transfer_time`.
-    /// A loan starts once such replies exceed the spare uplink, which a peer with other sources does
+    /// A throttle starts once such replies exceed the spare uplink, which a peer with other sources does
     /// not cause. It then lasts until they have stayed below a sixth for seconds: the gateway's
-    /// backlog fills the uplink afterwards, and a peer that starves cannot start another loan.
+    /// backlog fills the uplink afterwards, and a peer that starves cannot start another throttle.
     pub fn record_reply(&mut self, now: Timestamp, transfer_time: Duration) {
         let duration = 6 * transfer_time;
         let is_spare = self
@@ -57,9 +57,9 @@ impl UplinkLoan {
         {
             self.end_time = self.end_time.max(now) + duration;
             self.recovery_time = self.recovery_time.max(now) + 6 * duration;
-            // That backlog takes about twice the loan to drain, during which the peer needs a fifth.
+            // That backlog takes about twice the throttle to drain, during which the peer needs a fifth.
             self.priority_us =
-                (self.priority_us + duration.as_micros() as u64 * 2 / 5).min(400 * MAX_LOAN_MS);
+                (self.priority_us + duration.as_micros() as u64 * 2 / 5).min(400 * MAX_THROTTLE_MS);
         }
     }
 
@@ -74,7 +74,7 @@ impl UplinkLoan {
         has_priority
     }
 
-    /// Returns the wait that loans have added to the gateway's own transactions. A loan holds back
+    /// Returns the wait that throttles have added to the gateway's own transactions. A throttle holds back
     /// about two thirds of them, and a surge leaves an eighth of the link to recover with.
     pub fn get_delay(&self, now: Timestamp) -> Duration {
         self.recovery_time.duration_since(now) / 8
@@ -90,41 +90,41 @@ mod tests {
     use super::*;
 
     #[test]
-    fn loan_outlasts_a_pause_and_earns_bounded_priority() {
-        let mut loan = UplinkLoan::default();
+    fn throttle_outlasts_a_pause_and_earns_bounded_priority() {
+        let mut throttle = ReleaseThrottle::default();
         for time_ms in (0..10_000).step_by(100) {
-            loan.record_reply(Timestamp(1_000 * time_ms), Duration::from_millis(50));
+            throttle.record_reply(Timestamp(1_000 * time_ms), Duration::from_millis(50));
         }
-        assert!(loan.is_active(Timestamp::from_secs(17)));
-        assert!(!loan.is_active(Timestamp::from_secs(19)));
+        assert!(throttle.is_active(Timestamp::from_secs(17)));
+        assert!(!throttle.is_active(Timestamp::from_secs(19)));
         let has_priority = |&time_s: &u64| {
-            loan.try_take_priority(Timestamp::from_secs(time_s), Duration::from_millis(200))
+            throttle.try_take_priority(Timestamp::from_secs(time_s), Duration::from_millis(200))
         };
         assert!((28..=31).contains(&(19..200).filter(has_priority).count()));
     }
 
     #[test]
     fn delay_is_bounded_and_ends_although_requests_continue() {
-        let mut loan = UplinkLoan::default();
+        let mut throttle = ReleaseThrottle::default();
         let delays_s = Vec::from_iter((0..9_000).map(|step| {
             let now = Timestamp(100_000 * step);
-            loan.record_reply(now, Duration::from_millis(50));
-            loan.get_delay(now).as_secs()
+            throttle.record_reply(now, Duration::from_millis(50));
+            throttle.get_delay(now).as_secs()
         }));
         assert!((28..=32).contains(delays_s.iter().max().unwrap()));
         assert_eq!(delays_s.last(), Some(&0));
     }
 
     #[test]
-    fn loan_follows_the_served_bytes_and_is_bounded() {
+    fn throttle_follows_the_served_bytes_and_is_bounded() {
         for (uplink_percent, expected_s) in [(0, 0), (15, 0), (40, 65), (100, 65)] {
-            let (mut loan, mut active_count) = (UplinkLoan::default(), 0_u64);
+            let (mut throttle, mut active_count) = (ReleaseThrottle::default(), 0_u64);
             for time_ms in 0..200_000 {
                 let now = Timestamp(1_000 * time_ms);
                 if time_ms % 100 == 0 {
-                    loan.record_reply(now, Duration::from_millis(uplink_percent));
+                    throttle.record_reply(now, Duration::from_millis(uplink_percent));
                 }
-                active_count += u64::from(loan.is_active(now));
+                active_count += u64::from(throttle.is_active(now));
             }
             assert!(
                 active_count.abs_diff(1_000 * expected_s) < 2_000,
