@@ -39,7 +39,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 | Entry | Decision | Status |
 |---|---|---|
 | [checkpoint-rules](checkpoint-rules.md) | Casper FFG checkpoints confirm blocks, and one certificate is a whole proof. | Current |
-| [cool-down-exemption](cool-down-exemption.md) | A reversal without a cool-down lets a withholder revert any number of unconfirmed blocks. | Removed |
+| [cool-down-exemption](cool-down-exemption.md) | Every reversal starts a cool-down, because exempting the first lets a withholder revert any number of unconfirmed blocks. | Current; the exemption is removed |
 | [fast-confirmation](fast-confirmation.md) | Confirmation in 20 s needs a depth of about 5, at which a fifth of the stake wins forks every few minutes. | Modelled, not built |
 | [proofs](proofs.md) | The state hash commits to a tree of applied transactions, and a client's anchor holds the committee. | Current |
 | [checkpoint-steps](checkpoint-steps.md) | A round of 5 s has two optional steps, so confirmation is fast and still tolerates slow pools. | Current |
