@@ -160,17 +160,63 @@ The first version (`6b4e6909`) also waited for a lag of three quarters of D. A r
 **Their limit.** A busy trader spends its change after about 65 s, so the backlog of a 60 s outage is needed at once, at the rate at which it arose. With a load L, a capacity C and a share h of such traders, they get C − (1 − h) L once independent payments go first.
 A payment that is sent t seconds after the outage began then waits 67 s + t (h L / (C − (1 − h) L) − 1). For h = 0.6 and L = 0.82 C, that is 43 s at 30 s after the return, and the target of 30 s needs L = 0.7 C. Only fewer bytes can give that.
 
+## Why liquidations missed on 600 processes
+
+The records of [the outage](full-size.md#recovery-without-the-false-shortage) and of [the next run](full-size.md#the-default-at-full-size) name each attempt, but not the rule behind a 425.
+So the causes below follow from the nodes' metrics, and from a simulation or a test with the same symptom.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Three liquidations got 425 at nodes with an empty queue | A script's input arrived while its check ran, so the check failed although the transaction was valid. Checks take longest on starved nodes. A simulated node with 0.15 cores refused 9 liquidations that way, and none after the change | The submission repeats the check |
+| After the outage, a restarted node answered 400 to 13 liquidations for 45 s | It had refused their positions. Its share was the minimum, so it predicted 29 s for a queue of 33 kB, and had an overload of its own | After an outage, the prediction counts the weight that the queue will reach |
+| Nearly all other misses from 30 s after the return were at one node | Its execution lagged by 4-9 blocks, so it could not judge their inputs | None |
+| Liquidations of the outage waited 60-110 s | Their position was in the backlog, and both together paid less than the urgent fee | An urgent child and its ancestors compete with their mean fee, in every class. Scaled, on 24 nodes: 37 of 1,480 expired before and none after, with a p99 of 19 s in the worst 20 s |
+| A congested node's queue grew from 114 to 294 kB after the return, and such nodes held most of the payments that never landed | Its own congestion held the backlog's gain at an eighth, and the share follows the release | Once a dependent has waited 20 s, the host lowers that gain to 0.7 at most. With slow links at a few nodes, refusals fell from 24 to 17 and from 16 to 9; latencies did not change |
+
+Reading every path that answers 425 found two more, each now with a test. Admission judged an urgent child by its cheap parent's fee, and a client's cheap scripts could fill the queue of checks ahead of its urgent one.
+
+The orders that stayed unsettled were the client's fault. A trader's cancellation reached another node than the one whose backlog held the order, and the trader gave up after 5 s. It now retries for 45 s while a node may lack the order.
+
+## The tail of dependents
+
+Scaled, a third of the stake down for 60 s, one run each. The cells are the p99 in seconds of independent and of dependent payments, from 30 to 80 s after the return.
+This load is about a third heavier on the links than the surge has been since the codec. *Age* is that of the node's oldest dependent.
+
+| The backlog's gain | 24 nodes | 30 nodes, long round trips | 24 nodes, four slow links |
+|---|---:|---:|---:|
+| Before | 14.7; 81 | 14.3; 77 | 20.0; 87 |
+| Times up to 3 with the age | 16.9; 86 | | |
+| Without the host's term, with a margin of 0.65 | 11.2; 87 | 12.6; 86 | |
+| A margin of 0.9, plus age / 45 s, without an upper bound | 9.9; 73 | 13.2; 68 | |
+| Plus (age − 30 s) / 40 s, and less 0.2 without dependents | 7.3; 76 | 10.1; 79 | 10.9; 82 |
+| Plus age / 20 s − 1, and less 0.25 without dependents (`6a8c82f9`, removed) | 9.6; 77 | 12.0; 74 | 13.0; 82 |
+| **The host's term is at least 0.7 from an age of 20 s** | 15.3; 80 | 14.3; 79 | 19.6; 85 |
+
+Only the last two rows have commits; the others were switches in a working tree. **Wrong guess:** that a higher gain for old dependents would equalize the waits. The links are full, so the well-connected nodes only congested the others.
+Every improvement came from releasing less of the backlog. That delays a young dependent even on idle links, gained nothing after an outage of 180 s, and would slow the drain by an unmeasured amount on 600 nodes, whose lag is longer.
+
 ## Results and open faults
 
-With the minimum gap, scaled. The last three rows have one seed, and precede the previous section. No liquidation was refused, and their p99 stayed within about 10 s.
+Simulated at `4ca5ec7b`, on seed 3877, which was used for no tuning; one run each. The scenarios are `full-size/fifth-faulty.toml` and those of `scenarios/outages`, shortened, on 30 nodes at the full rate.
+The attack has 200 nodes, and 150 payments a second of 4,000 B instead of the surge's small ones, which load the links about as much.
 
-| Case | Result |
-|---|---|
-| 60 s without a quorum; payments from 30 s after the return, on 24 nodes and two seeds | None refused. p99 **15-18 s**, or about **85 s** with an ancestor in the backlog. [On 600 processes](full-size.md#recovery-without-the-false-shortage), 1.1% missed |
-| 180 s without a quorum; the same payments | **Up to 1.5% refused**, mostly because a parent waits at another node for over 45 s. p99 **13 s**; with an ancestor in the backlog, the p50 is **62 s** |
-| Twice the capacity | Admitted p99 of **82 s** in the worst 20 s |
-| 30% of stake on slow links | About 170 tx/s land. The admitted p99 is up to **60 s** |
+| Situation | Target | Result | What stands in the way |
+|---|---|---|---|
+| A fifth Byzantine | Nothing refused; p99 15 s | Met: 6.7 s | 600 real processes refused 3 rows, at a p99 of 13.2 s |
+| After that attack | Normal within 20 s | Met: p99 3.4 s, against 3.5 s before it | On 600 processes, 7.8 s against 4.3 s |
+| 27% of stake down for 60 s, or 33% for 180 s: liquidations | None refused; p99 20 s | Met: 4.8 s and 5.7 s | |
+| The same: the outage's first 60 s | Nothing refused | Met | |
+| 60 s: payments from 30 s after the return | None refused; p99 10 s, or 30 s with an ancestor in the backlog | None refused. **Missed: 12.5 s and 52 s** | The backlog fills the links, and heavy traders need all of theirs at once: see [their limit](#an-outage-that-looked-like-a-cpu-shortage) |
+| 180 s: the same | The same | **Missed: 6 independent ones refused, p99 18.6 s. 10% of the dependent ones refused** | Nearly all got 400 for 45 s, while their parent waited at another node. A node releases requested parents at a fortieth of the base rate |
+| The admitted backlog | 90% of the capacity | 2,970 and 2,790 tx/s: 91% and **85%** of the best 20 s, which had 3,275 | After 180 s, the returning voters also fetch the blocks that they missed; we did not measure that share |
+| A third down for 60 s in the default surge | Bodies 90% full; no liquidation misses from 30 s after the return | Met. No liquidation missed at all: p99 32 s, against 65 s at `df4c3693`, and 6.1 s from 30 s after the return | Not repeated on 600 processes |
+| A burst during a pause | Nothing refused | **Missed: 3,199 of 128,000** (3,818 at `df4c3693`), while the admitted ones had a p99 of 29 s | Nearly all at one node, which had taken over paused nodes' clients. Its weight and share grow only with its queue's age. After a power loss of 12 real machines, three nodes likewise refused 3,855 |
+| The onset of twice the capacity: liquidations | p99 8 s | Met: 5.6 s | The admitted payments have a p99 of 61 s |
+| 30% of stake on 5 Mb/s | 1,300 tx/s; no liquidation refused; an alert | **Missed by 1.4%: 1,282 tx/s.** None refused, p99 4.3 s. The admitted payments have a p99 of 69 s | 36% of the EBs were not certified. `SurgeQuorumMarginLow` fires below a turnout of 85%; this run had 93%, and did not test it |
+| Orders after a disturbance | Each is settled or cancelled | Met: all 28,454, against 6 open ones at `df4c3693` | |
 
-- The heaviest traders own most of the backlog and need all of it at once, while their nodes have only their share of the spare capacity.
+- A request for a parent carries no fee, and requested parents leave by age. In one scaled run, two liquidations got 400 for 45 s while a node had up to 650 kB of requested parents.
+- A node with 0.15 cores still refuses some urgent fees, because a script's check must end within 3 s, and its own floor rises.
+- A node that restarts in a fee war recommends no surplus for about 10 s, because it has only the blocks since its start. At the war's end, nodes with one tip can disagree, because the threshold depends on each node's capacity.
 - A gateway without stake lists nothing.
 - Prices count a bundle's mean transaction size, so unselected padding inflates the paid bytes.
