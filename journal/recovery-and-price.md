@@ -171,7 +171,7 @@ So the causes below follow from the nodes' metrics, and from a simulation or a t
 | After the outage, a restarted node answered 400 to 13 liquidations for 45 s | It had refused their positions. Its share was the minimum, so it predicted 29 s for a queue of 33 kB, and had an overload of its own | After an outage, the prediction counts the weight that the queue will reach |
 | Nearly all other misses from 30 s after the return were at one node | Its execution lagged by 4-9 blocks, so it could not judge their inputs | None |
 | Liquidations of the outage waited 60-110 s | Their position was in the backlog, and both together paid less than the urgent fee | An urgent child and its ancestors compete with their mean fee, in every class. Scaled, on 24 nodes: 37 of 1,480 expired before and none after, with a p99 of 19 s in the worst 20 s |
-| A congested node's queue grew from 114 to 294 kB after the return, and such nodes held most of the payments that never landed | Its own congestion held the backlog's gain at an eighth, and the share follows the release | Once a dependent has waited 20 s, the host lowers that gain to 0.7 at most. With slow links at a few nodes, refusals fell from 24 to 17 and from 16 to 9; latencies did not change |
+| A congested node's queue grew from 114 to 294 kB after the return. Three of the five nodes with the most payments that never landed were congested too; the cause at the other two is unknown | Its own congestion held the backlog's gain at an eighth, and the share follows the release | Once a dependent has waited 20 s, the host lowers that gain to 0.7 at most. With slow links at a few nodes, refusals fell from 24 to 17 and from 16 to 9; latencies did not change |
 
 Reading every path that answers 425 found two more, each now with a test. Admission judged an urgent child by its cheap parent's fee, and a client's cheap scripts could fill the queue of checks ahead of its urgent one.
 
