@@ -12,7 +12,7 @@ use surge_consensus::{
     evaluate_leadership,
 };
 use surge_core::{ObjectKey, PeerId, Priority};
-use surge_crypto::vrf;
+use surge_crypto::{Hash32, vrf};
 use surge_ledger::Slot;
 use surge_protocol::{Event, Message, Notification, Output, chain::ChainMessage};
 
@@ -46,8 +46,8 @@ pub struct Siblings {
     mode: SiblingMode,
     has_started: bool,
     checked_slot: Slot,
-    /// The unused elections.
-    elections: BTreeMap<Slot, LeaderProof>,
+    /// The unused elections, each with the epoch nonce of its proof.
+    elections: BTreeMap<Slot, (LeaderProof, Hash32)>,
     /// The adopted tip, or the first header that extends it.
     tip: Option<Header>,
     adopted_slots: IndexMap<BlockHash, Slot>,
@@ -145,14 +145,15 @@ impl Siblings {
             let praos = &context.view.as_ref()?.tip().praos;
             let epoch_context = praos.get_epoch_context(config, slot)?;
             let proof = evaluate_leadership(config, &epoch_context, &keys.pool_id, &keys.vrf, slot);
-            self.elections.insert(slot, proof?);
+            self.elections.insert(slot, (proof?, epoch_context.nonce));
         }
         Some(())
     }
 
     fn use_election(&mut self, context: &mut Context) -> Option<()> {
         // Otherwise a header needs the state of its parent, and a void body is invalid.
-        let (config, praos) = (&context.config, &context.view.as_ref()?.tip().praos);
+        let (config, view) = (&context.config, context.view.as_ref()?);
+        let praos = &view.tip().praos;
         if !config.is_execution_deferred(&praos.context().parameters) {
             return None;
         }
@@ -167,13 +168,22 @@ impl Siblings {
                 tip.height,
             ),
         };
-        // The gap is that of the election's epoch, which can differ from the tip's.
-        self.elections.retain(|&slot, _| {
+        // The executed tip stands in for an unexecuted parent only within the current epoch.
+        let parent = (view.get_block(height - 1)).filter(|block| block.hash == parent_hash);
+        let epoch = config.get_epoch(self.checked_slot);
+        let is_same_epoch =
+            praos.context().epoch == epoch && config.get_epoch(parent_slot) == epoch;
+        let parent_praos = (parent.map(|block| &block.praos)).or(is_same_epoch.then_some(praos))?;
+        // The gap is that of the election's epoch, which can differ from the tip's. The parent
+        // determines the nonce, which can differ from that of the tip at the time of the election.
+        self.elections.retain(|&slot, (_, nonce)| {
             let timing = config.get_timing(praos.get_parameters(config, slot));
             slot >= parent_slot + timing.min_gap_slots
+                && (parent_praos.get_epoch_context(config, slot))
+                    .is_some_and(|epoch_context| epoch_context.nonce == *nonce)
         });
         let slot = self.select_election(context, &timing, &tip)?;
-        let proof = self.elections.remove(&slot)?;
+        let (proof, _) = self.elections.remove(&slot)?;
         // Without an `eb_tip`, a winner also ends the votes on every pending EB.
         let draft = HeaderDraft {
             next_validators_hash: None,
@@ -251,7 +261,7 @@ impl Siblings {
             return None;
         }
         let keys = context.keys.pool.as_ref()?;
-        let (&slot, _) = self.elections.iter().find(|&(&slot, proof)| {
+        let (&slot, _) = self.elections.iter().find(|&(&slot, (proof, _))| {
             let rank = TieRank {
                 slot,
                 issuer: keys.pool_id,

@@ -1,5 +1,9 @@
 //! The situations in which randomized seeds have failed.
 
+use std::time::Duration;
+
+use surge_testbed::simulator::{Settings, randomized::Case};
+
 use crate::run::{Run, describe_fault, describe_surge};
 
 #[test]
@@ -81,4 +85,25 @@ fn unexamined_spam_far_above_the_byte_budget_is_no_backlog() {
     ));
     run.assert_all_landed();
     assert!(run.iter_ebs(120..150).count() > 0);
+}
+
+/// Seeds 50759 and 53680. The attacker wins an election under its tip's nonce, and then has a
+/// parent that determines another nonce for that slot.
+#[test]
+fn sibling_attacker_uses_only_elections_that_are_valid_on_the_parent() {
+    let scenario_texts = [
+        include_str!("cases/siblings-across-epochs.toml"),
+        include_str!("cases/siblings-after-catch-up.toml"),
+    ];
+    let violations = scenario_texts.map(|text| {
+        let case = Case {
+            scenario_text: text.into(),
+            settings: Settings {
+                max_clock_offset: Duration::from_millis(1),
+                ..Settings::default()
+            },
+        };
+        case.run().unwrap().1.violations
+    });
+    assert!(violations.iter().all(Vec::is_empty), "{violations:?}");
 }
