@@ -175,6 +175,46 @@ After the push trees and the shorter lane, 1 of 1,500 seeds failed. In seed 1399
 The testbed was wrong, and the ban was right. `hidden_bodies` chose its elections by the gap of the tip's epoch, and so signed slot 904 on a parent of slot 898 under a new gap of 7.
 It now uses the gap of the election's epoch, and with only that change the seed passes.
 
+## Five thousand seeds
+
+With the node of `4ca5ec7b`, 16 of seeds 50,000 to 54,999 failed, as they do at `df4c3693`. None broke a safety promise. All figures are simulated.
+
+### Five were the attacker's invalid headers
+
+In 50401, 50759, 51753, 53516 and 53680, nodes banned a peer for an invalid VRF proof. That peer was the attacker of `sibling_blocks` or
+`late_full_release`, and the ban was right. It proved an election under the nonce of its tip, and later signed it on a parent that determines
+another nonce for that slot. It now discards such elections, and with only that change all five pass. Two are stored as cases.
+
+In 51753 and 53516, confirmation stopped for ten minutes. The guess of a cool-down was wrong: the banned pool had 27% and 32% of the stake,
+and a ban lasts 600 s.
+
+### Eleven confirm a block late
+
+These still fail, and neither the node nor the checker was changed for them. The times run from the block's confirmation depth to its
+confirmation, on the first node that the checker names. The causes were read from the logs of votes and certificates.
+
+| Cause | Seed | Time, s | Limit, s |
+|---|---|---:|---:|
+| Syncs of 1 s at over 25% of the stake, with rounds of 3 s | 51213 | 19.5 | 18 |
+| | 50016 | 22 | 18 |
+| | 53486 | 37 | 30 |
+| | 53228 | 83 | 18 |
+| | 52354 | 94 | 18 |
+| 0.01 cores at over half of the stake | 54789 | 32 | 30 |
+| | 54148 | 32 | 18 |
+| | 51674 | 43 | 30 |
+| | 51785 | 43 | 18 |
+| Split nominees on 3 Mb/s links | 50553 | 36 | 30 |
+| Forwarded transactions on 3 Mb/s links | 50277 | 71 | 60 |
+
+- **Slow hosts.** A round's certificate arrives after the next round has begun, or not at all. Consecutive rounds are then rarely certified, and finalization needs
+  them. In 52354 and 53228, nothing was confirmed until the disks recovered. The checker calls 51213 inconclusive, but its log shows the delay.
+- **50553.** Δ is 0.5 s, so depth is counted from blocks that are 1 s old. In rounds 4 and 8, such a block had not reached every pool, and
+  the votes split between two nominees. Each split costs two rounds.
+- **50277.** A minute after a fee war with transactions of 15 kB, four peers sent the pool with 44% of the stake about 30 mempool messages a second
+  for 40 s, mostly forwards. Certificates reached it 6 and 17 s late, it forged a fork of its own, and two rounds failed. Forwards are paced by each sender's release
+  rate and by refusals, not by the receiver's link. The simulator has no congestion control, so the delay on real sockets is unknown.
+
 ## Coverage-guided fuzzing
 
 Seeds do not reach the decoders, because simulated messages travel by reference. These runs of the targets in `fuzz/`, each on one core of a busy machine, found no panic, timeout or failed assertion:
