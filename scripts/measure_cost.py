@@ -37,7 +37,7 @@ REPORT_KEYS = [
 class Counters:
     cpu_s: float
     # Omits the threads that have ended.
-    cpu_s_by_thread_name: Counter[str]
+    cpu_us_by_thread: Counter[str]
     written_bytes: int
     admitted_count: float
 
@@ -49,16 +49,16 @@ def read_cpu_s(directory: Path) -> float:
 
 def read_counters(pid: int, port: int) -> Counters:
     directory = Path("/proc", str(pid))
-    cpu_s_by_thread_name: Counter[str] = Counter()
+    cpu_us_by_thread: Counter[str] = Counter()
     for task in (directory / "task").iterdir():
         with suppress(FileNotFoundError, ProcessLookupError):
             name = "main" if task.name == str(pid) else (task / "comm").read_text().strip()
-            cpu_s_by_thread_name[name] += read_cpu_s(task)
+            cpu_us_by_thread[name] += round(1e6 * read_cpu_s(task))
     cpu_s = read_cpu_s(directory)
     (written,) = re.findall(r"\nwrite_bytes: (\d+)", (directory / "io").read_text())
     with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=30) as response:
         (admitted,) = re.findall(r"\nsurge_mempool_admitted_total (\S+)", response.read().decode())
-    return Counters(cpu_s, cpu_s_by_thread_name, int(written), float(admitted))
+    return Counters(cpu_s, cpu_us_by_thread, int(written), float(admitted))
 
 
 def print_costs(initial: list[Counters], final: list[Counters], duration_s: float) -> None:
@@ -68,8 +68,8 @@ def print_costs(initial: list[Counters], final: list[Counters], duration_s: floa
     for index, (old, new) in enumerate(pairs):
         cpu_s = new.cpu_s - old.cpu_s
         threads = ", ".join(
-            f"{name} {1e6 * thread_s / transaction_count:.1f}"
-            for name, thread_s in (new.cpu_s_by_thread_name - old.cpu_s_by_thread_name).most_common(6)
+            f"{name} {thread_us / transaction_count:.1f}"
+            for name, thread_us in (new.cpu_us_by_thread - old.cpu_us_by_thread).most_common(6)
         )
         print(
             f"node {index}: {1e6 * cpu_s / transaction_count:.1f} µs ({threads}), "
@@ -80,7 +80,9 @@ def print_costs(initial: list[Counters], final: list[Counters], duration_s: floa
         )
 
 
-def start_process(stack: ExitStack, cores: str, command: list[str], log_file: Path) -> subprocess.Popen[bytes]:
+def start_process(
+    stack: ExitStack, cores: str, command: list[str], log_file: Path
+) -> subprocess.Popen[bytes]:
     """Starts `command` on `cores`. Closing `stack` kills it."""
     with log_file.open("w") as log:
         process = subprocess.Popen(["taskset", "-c", cores, *command], stdout=log, stderr=log)
@@ -94,10 +96,16 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
     parser.add_argument("scenario", type=Path)
-    parser.add_argument("--output-dir", type=Path, default="surge-report", help="receives the report and the logs")
-    parser.add_argument("--start-s", type=float, default=180, help="second of the load at which measuring starts")
+    parser.add_argument(
+        "--output-dir", type=Path, default="surge-report", help="receives the report and the logs"
+    )
+    parser.add_argument(
+        "--start-s", type=float, default=180, help="second of the load at which measuring starts"
+    )
     parser.add_argument("--end-s", type=float, default=360)
-    parser.add_argument("--node-cores", nargs="+", default=[all_cores], help="such as 0-3 4-7, assigned in turn")
+    parser.add_argument(
+        "--node-cores", nargs="+", default=[all_cores], help="such as 0-3 4-7, assigned in turn"
+    )
     parser.add_argument("--generator-cores", default=all_cores)
     parser.add_argument("--first-port", type=int, default=10001)
     return parser.parse_args()
@@ -105,7 +113,9 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
-    node_count = tomllib.loads(arguments.scenario.read_text(encoding="utf-8"))["network"]["node_count"]
+    node_count = tomllib.loads(arguments.scenario.read_text(encoding="utf-8"))["network"][
+        "node_count"
+    ]
     ports = range(arguments.first_port, arguments.first_port + node_count)
     output_directory = arguments.output_dir
     output_directory.mkdir(parents=True, exist_ok=True)
@@ -114,25 +124,55 @@ def main() -> int:
         rows = (f"127.0.0.1,{index % REGION_COUNT},{port}\n" for index, port in enumerate(ports))
         Path(directory, "hosts.csv").write_text("address,region,first_port\n" + "".join(rows))
         start_time_s = int(time.time()) + STARTUP_S
-        options = [str(arguments.scenario), "--hosts", f"{directory}/hosts.csv", "--start-time", str(start_time_s)]
-        command = [arguments.binary, "hosts", "genesis", *options, "--dir", f"{directory}/nodes", "--emulate-links"]
+        options = [
+            str(arguments.scenario),
+            "--hosts",
+            f"{directory}/hosts.csv",
+            "--start-time",
+            str(start_time_s),
+        ]
+        command = [
+            arguments.binary,
+            "hosts",
+            "genesis",
+            *options,
+            "--dir",
+            f"{directory}/nodes",
+            "--emulate-links",
+        ]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         nodes = [
             start_process(
                 stack,
                 arguments.node_cores[index % len(arguments.node_cores)],
-                [arguments.binary, "node", "--config", f"{directory}/nodes/node-{index}/config.toml"],
+                [
+                    arguments.binary,
+                    "node",
+                    "--config",
+                    f"{directory}/nodes/node-{index}/config.toml",
+                ],
                 output_directory / f"node-{index}.log",
             )
             for index in range(node_count)
         ]
-        command = [arguments.binary, "hosts", "bench", *options, "--output-dir", str(output_directory)]
-        generator = start_process(stack, arguments.generator_cores, command, output_directory / "generator.log")
+        command = [
+            arguments.binary,
+            "hosts",
+            "bench",
+            *options,
+            "--output-dir",
+            str(output_directory),
+        ]
+        generator = start_process(
+            stack, arguments.generator_cores, command, output_directory / "generator.log"
+        )
         samples = []
         for elapsed_s in (arguments.start_s, arguments.end_s):
             time.sleep(max(0, start_time_s + LOAD_START_S + elapsed_s - time.time()))
-            samples.append([read_counters(node.pid, port) for node, port in zip(nodes, ports, strict=True)])
-        print_costs(*samples, arguments.end_s - arguments.start_s)
+            samples.append(
+                [read_counters(node.pid, port) for node, port in zip(nodes, ports, strict=True)]
+            )
+        print_costs(samples[0], samples[1], arguments.end_s - arguments.start_s)
         generator.wait()
     report = json.loads((output_directory / "report.json").read_text(encoding="utf-8"))
     for key in REPORT_KEYS:
