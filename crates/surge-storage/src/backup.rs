@@ -44,7 +44,7 @@ const KEYSPACE_NUMBERS: [usize; 7] = [0, 1, 3, 4, 5, 6, 7];
 /// The transaction index of formats 2 and 3, which their migration does not read.
 const IGNORED_KEYSPACE_NUMBERS: [usize; 2] = [2, 8];
 
-/// The frames that follow the [`Format`].
+/// The frames that follow the format.
 #[derive(Encode, Decode)]
 enum Frame {
     /// The next bytes of the UTxO snapshot. Only format 2 has it.

@@ -275,3 +275,30 @@ fn a_child_is_included_with_a_parent_that_moves_to_another_block_without_its_bun
         "{events:?}"
     );
 }
+
+#[test]
+fn a_child_waits_for_a_parent_that_moves_to_the_live_branch_without_its_bundle() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    let child = network.create_child(&parent);
+    node.add_body(&[&parent]);
+    let bundles = [&parent, &child].map(|transaction| {
+        network.create_bundle(node.get_slot(), std::slice::from_ref(transaction))
+    });
+    node.add_bundle(bundles[1].clone());
+    let mut subscriber = Subscriber::new(&node);
+    subscriber.read_events(&mut node);
+
+    node.roll_back_chain();
+    node.announce_endorser_block(&surge_consensus::testing::select_bundles(bundles.to_vec()));
+    assert_eq!(
+        subscriber.read_events(&mut node),
+        [summarize("retraction", &child, None), BASELINE]
+    );
+    node.add_bundle(bundles[0].clone());
+    assert_eq!(
+        subscriber.read_events(&mut node),
+        [&parent, &child].map(|transaction| summarize("pending", transaction, None))
+    );
+}

@@ -293,6 +293,14 @@ impl Update<'_> {
     fn select_uncommitted(&mut self, ids: impl IntoIterator<Item = TransactionId>) {
         let get_output = self.view.chain().tip().ledger.create_output_lookup();
         for id in ids {
+            // Its retracted description would report a child before its parent.
+            let missing_ids = &self.feed.missing_ids;
+            if self.retracted.get(&id).is_some_and(|pending| {
+                (pending.transaction.inputs().iter())
+                    .any(|input| missing_ids.contains(&input.transaction_id))
+            }) {
+                self.retracted.remove(&id);
+            }
             self.select_transaction(id, &get_output, None);
             if !self.feed.graph.entries.contains_key(&id) {
                 self.feed.missing_ids.insert(id);
