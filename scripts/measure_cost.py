@@ -64,6 +64,8 @@ def read_counters(pid: int, port: int) -> Counters:
 def print_costs(initial: list[Counters], final: list[Counters], duration_s: float) -> None:
     pairs = list(zip(initial, final, strict=True))
     transaction_count = sum(new.admitted_count - old.admitted_count for old, new in pairs)
+    if not transaction_count:
+        raise SystemExit("no node admitted a transaction between --start-s and --end-s")
     print(f"{transaction_count / duration_s:.0f} admitted tx/s. Per transaction of the network:")
     for index, (old, new) in enumerate(pairs):
         cpu_s = new.cpu_s - old.cpu_s
