@@ -112,7 +112,7 @@ commit that it names; [docs/](../docs) describes the present. A record reviews o
 
 | Entry | Decision | Status |
 |---|---|---|
-| [cpu-per-transaction](cpu-per-transaction.md) | Batched wakeups, signatures and lookups reduce the CPU time per transaction, and helper threads shorten a large EB. | Current |
+| [cpu-per-transaction](cpu-per-transaction.md) | Batched wakeups, signatures and lookups reduce the CPU time per transaction, and helper threads shorten a large EB. An idle host carries 20,000 tx/s for ten minutes, but not 30,000. | Current |
 | [cpu-shortage](cpu-shortage.md) | A node that is short of CPU time paces verification, and tells its peers. | Current |
 | [job-scheduling](job-scheduling.md) | The state machine schedules its own jobs, with priority inheritance. | Current |
 | [memory](memory.md) | Compact differences and parsed transactions reduce the peak memory of a gateway. | Current |
