@@ -39,7 +39,7 @@ Ages came from a round and a header that the signers choose; they now come from 
 
 ## Results
 
-[docs/benchmarks.md](../docs/benchmarks.md#a-start-from-a-checkpoint) has the runs with 11 million outputs. Of the 343 s, 13 s passed until the first offer, 307 s in the download, whose IP bytes filled the link, 20 s in the
+[docs/benchmarks.md](../docs/benchmarks.md#a-start-from-a-checkpoint) has the runs with 11 million outputs. Of the 343 s of the first such run, 13 s passed until the first offer, 307 s in the download, whose IP bytes filled the link, 20 s in the
 import and 3 s in the replay of the later blocks. Hashing positions takes 4.6 µs per transaction in the ledger's benchmark (optimized debug build, 62 layers in memory), or a calculated 13 ms per block of a surge. It is on the path to `included`.
 
 | What failed | Cause | Change |

@@ -74,7 +74,7 @@ that landed had themselves waited 14-31 s, in steps of about 12 s, which is the 
 first input and the fee. A rebuilt batch of 20 orders has the fee of the lost one and usually its lowest input, so the
 batcher's own node held it as a duplicate. The conflict rules were the wrong suspect. The key now covers all inputs,
 and a node's own earlier claim denies nothing. With that (`6df9cfc`), seed 303 had 18.0 s beside a payment of 17.1 s, and lost 418 settlements.
-[benchmarks.md](../docs/benchmarks.md) has the later runs.
+[full-size.md](full-size.md) has the later runs.
 
 ## Scarce CPU
 

@@ -280,3 +280,67 @@ Under attack, the last were on starved machines, and runs of equivocating leader
 
 **The question.** Does the final code land `scenarios/full-size/full-size.toml`, with its 30 minutes and all its faults, at a p99 of 10 s at honest nodes and without a broken promise? And what does `lost-quorum.toml` then give?
 A node is meant to have 4 cores, and the [last nodes of the previous run](catch-up.md#the-last-nodes-of-a-region) lacked CPU, so each machine of 8 cores has four nodes.
+
+**The run**, at `4ca5ec7b`, took 781 core-hours. We started 158 machines, and dropped the six that were slowest in a probe of 5 s. Other tenants took 1.2% of the median machine over the run, and 63% of the worst during the attack.
+**Every promise held. The p99 was 7.0 s at honest nodes, and 7.8 s with the rows of faulty nodes.** Of 3,486,416 rows, one settlement was refused, at a node that had just resumed, and 17 cancellations expired, 16 of them at faulty nodes.
+Another 12,053 rows lost a race that the load contains on purpose, and are not counted. 96% of the rows at honest nodes landed within 5 s.
+
+| Period | p50 | p99 | Missed | Price to liquidation, p99 | Order to settlement, p99 | Δ | Convergence |
+|---|---:|---:|---:|---:|---:|---:|---:|
+| Ten minutes without faults | **2.38 s** | **4.57 s** | 0 of 1,182,809 | 3.8 s | 5.3 s | 0.31 s | |
+| A tenth killed for 10 s | 2.42 s | 4.63 s | 0 | 3.9 s | 6.3 s | 0.31 s | 7.9 s |
+| A tenth paused for 30 s | 2.48 s | 4.63 s | 1 | 5.1 s | 9.6 s | 0.31 s | 11.6 s |
+| A fifth cut off for 120 s | 2.36 s | 5.66 s | 1 | 5.8 s | 9.9 s | 0.30 s | **54.6 s** |
+| The next 340 s | 2.51 s | 4.99 s | 0 | 6.7 s | 9.2 s | 0.41 s | |
+| A fifth Byzantine for 180 s, and the 20 s before, at honest nodes | 4.35 s | 10.1 s | 0 of 316,999 | 12.0 s | 11.2 s | 0.49 s | |
+| The next 90 s, at honest nodes | 2.54 s | 5.28 s | 0 | 2.9 s | 5.8 s | 0.35 s | |
+
+From the rows: the attack's 180 s alone had a p50 of 4.5 s and a p99 of 10.2 s, and the rows from 20 s after it 2.5 and 4.4 s. The 548 rows of the first 27 s, at 15 tx/s, all landed in ranking blocks, with a p99 of 3.8 s.
+The stake bound was 50.0% in every period. The busiest node used 0.76 cores and 481 MiB. 0.40% of the rows were included and then pending again. The last node of the region finished its backfill after 706 s, when the load had ended.
+
+The limit without faults was 1.21 s: five crossings of 0.24 s. Milliseconds from the slot, for the median block or EB:
+
+| Phase | Half | 90% | Last | Under the fifth: half | 90% | Last |
+|---|---:|---:|---:|---:|---:|---:|
+| Announcement received | 34 | 120 | 160 | 77 | 162 | 312 |
+| EB validated | 184 | 380 | 815 | 301 | 546 | 2,294 |
+| Voted | 365 | 453 | 585 | 617 | 716 | 1,175 |
+| Certificate received | 685 | 761 | 807 | 1,256 | 1,346 | 1,630 |
+| Block adopted | 159 | 243 | 320 | 217 | 328 | 698 |
+| Block executed | 177 | 261 | 379 | 244 | 353 | 3,874 |
+
+| | No faults | Under the fifth |
+|---|---:|---:|
+| Sealing; diffusion; announcement, mean | 0.21; 0.21; 0.32 s | 0.42; 0.53; 0.74 s |
+| Certificate; commit; execution, mean | 0.72; 0.83; 0.20 s | 1.35; 1.28; 0.32 s |
+| The median node computes, of 4 cores | 12% | 15% |
+| It receives; sends, of its link | 60%; 61% | 72%; 85% |
+| It writes and syncs | 4% | 4% |
+| Announced EBs that were certified | 98% | 75% |
+
+Without faults, nodes mostly waited, and 69 to 95% of the last ones were in the farthest region. Under attack, nodes 32 to 35, which shared a machine, were most often last.
+Both the code and the nodes' share of a machine changed since the previous run, so the run does not separate their gains.
+
+**What stands in the way.**
+
+- *Twice the limit.* The typical transaction is within it, and the p99 is at 3.8 times. A third of the mean is the wait for the next block, which the gap bounds from below.
+- *A p99 of 5 s under attack.* Honest uplinks are 85% full, because a fifth of the nodes relay nothing, and a faulty leader that does not equivocate [still stops the lane](equivocating-leaders.md) for its turn.
+- *Convergence in 45 s.* The median node downloads at the rate of its link, and simulated nodes without CPU contention [need 42 s](catch-up.md#the-last-nodes-of-a-region). Here, one node was ready 40 s after the partition, and 114 of 120 after 50 s. Only smaller write sets would change that.
+
+### A minute without a quorum
+
+`lost-quorum.toml` followed on the same machines and binary, for 174 core-hours. **Every promise held, but only 80.5% of the load landed within 60 s.** Of 635,980 rows, 3 were refused and 328 cancellations expired. No liquidation or order missed.
+The 195 restarted nodes converged in 12.5 s.
+
+| Period | p50 | p95 | p99 | Missed | Price to liquidation, p99 | Δ |
+|---|---:|---:|---:|---:|---:|---:|
+| 60 s without faults | 2.39 s | 3.61 s | 4.53 s | 0 | 4.2 s | 0.37 s |
+| A third of the stake down for 60 s | 82 s | 147 s | 175 s | 228 of 113,639 | 49.6 s | 0.43 s |
+| The first 30 s after its return | 14.9 s | 120 s | 144 s | 51 | 25.4 s | 0.53 s |
+| The next 170 s | 4.5 s | 27 s | **66 s** | 52 of 328,987 | 5.2 s | 0.45 s |
+
+During the outage, bodies were 96% full and 40 to 70 tx/s landed. Rows that were sent from 150 s after the return had a p99 below 5 s again.
+
+**What stands in the way** is the link. The outage and the 15 s until EBs landed again left about 145,000 rows, and the lane then landed about 2,850 tx/s of a load of 1,900, with uplinks 81% full at the median and 92% at the 90th percentile.
+That takes 150 s. Until then, a payment whose ancestor is in the backlog waits for it, and [no order of release](recovery-and-price.md#results-and-open-faults) that we tried shortened that enough.
+Full uplinks at the median node would give at most a quarter more throughput, and so drain the backlog in about 90 s (calculated).

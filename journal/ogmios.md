@@ -42,6 +42,6 @@ message in memory would let a few slow followers exhaust a gateway.
 
 ## What limits it
 
-[benchmarks.md](../docs/benchmarks.md#ogmios) has the figures. A follower catches up at 18 times the surge's rate, with a profile that has no dominant
+[benchmarks.md](../docs/benchmarks.md#ogmios) has the figures. At the time of this entry, a follower caught up at 18 times the surge's rate, with a profile that has no dominant
 function: allocation, JSON escaping, Blake2b and bech32 lead. Followers share no encoded block, so each costs about 28 µs per transaction,
 and the two threads of one client serve about 30 at the tip, by calculation. A cache of the newest blocks' text would lift that, for up to 100 MB per block.

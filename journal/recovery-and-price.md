@@ -202,14 +202,14 @@ The attack has 200 nodes, and 150 payments a second of 4,000 B instead of the su
 
 | Situation | Target | Result | What stands in the way |
 |---|---|---|---|
-| A fifth Byzantine | Nothing refused; p99 15 s | Met: 6.7 s | 600 real processes refused 3 rows, at a p99 of 13.2 s |
-| After that attack | Normal within 20 s | Met: p99 3.4 s, against 3.5 s before it | On 600 processes, 7.8 s against 4.3 s |
+| A fifth Byzantine | Nothing refused; p99 15 s | Met: 6.7 s | On [600 real processes](full-size.md#the-whole-job), nothing was refused, and the p99 was 10.2 s |
+| After that attack | Normal within 20 s | Met: p99 3.4 s, against 3.5 s before it | On 600 processes, 4.4 s against 4.6 s |
 | 27% of stake down for 60 s, or 33% for 180 s: liquidations | None refused; p99 20 s | Met: 4.8 s and 5.7 s | |
 | The same: the outage's first 60 s | Nothing refused | Met | |
 | 60 s: payments from 30 s after the return | None refused; p99 10 s, or 30 s with an ancestor in the backlog | None refused. **Missed: 12.5 s and 52 s** | The backlog fills the links, and heavy traders need all of theirs at once: see [their limit](#an-outage-that-looked-like-a-cpu-shortage) |
 | 180 s: the same | The same | **Missed: 6 independent ones refused, p99 18.6 s. 10% of the dependent ones refused** | Nearly all got 400 for 45 s, while their parent waited at another node. A node releases requested parents at a fortieth of the base rate |
 | The admitted backlog | 90% of the capacity | 2,970 and 2,790 tx/s: 91% and **85%** of the best 20 s, which had 3,275 | After 180 s, the returning voters also fetch the blocks that they missed; we did not measure that share |
-| A third down for 60 s in the default surge | Bodies 90% full; no liquidation misses from 30 s after the return | Met. No liquidation missed at all: p99 32 s, against 65 s at `df4c3693`, and 6.1 s from 30 s after the return | Not repeated on 600 processes |
+| A third down for 60 s in the default surge | Bodies 90% full; no liquidation misses from 30 s after the return | Met. No liquidation missed at all: p99 32 s, against 65 s at `df4c3693`, and 6.1 s from 30 s after the return | On 600 processes, none missed either: p99 50 s, and 5.2 s from 30 s after the return |
 | A burst during a pause | Nothing refused | **Missed: 3,199 of 128,000** (3,818 at `df4c3693`), while the admitted ones had a p99 of 29 s | Nearly all at one node, which had taken over paused nodes' clients. Its weight and share grow only with its queue's age. After a power loss of 12 real machines, three nodes likewise refused 3,855 |
 | The onset of twice the capacity: liquidations | p99 8 s | Met: 5.6 s | The admitted payments have a p99 of 61 s |
 | 30% of stake on 5 Mb/s | 1,300 tx/s; no liquidation refused; an alert | **Missed by 1.4%: 1,282 tx/s.** None refused, p99 4.3 s. The admitted payments have a p99 of 69 s | 36% of the EBs were not certified. `SurgeQuorumMarginLow` fires below a turnout of 85%; this run had 93%, and did not test it |

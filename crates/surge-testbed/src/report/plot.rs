@@ -93,14 +93,17 @@ impl Plot {
             .x_desc("seconds from the start of the load")
             .y_desc(self.unit)
             .draw()?;
-        for (fault, level) in faults.iter().zip([0.99, 0.92, 0.85].into_iter().cycle()) {
+        let groups = faults
+            .chunk_by(|first, next| (first.start_s, first.end_s) == (next.start_s, next.end_s));
+        for (group, level) in groups.zip([0.99, 0.92, 0.85].into_iter().cycle()) {
+            let fault = &group[0];
+            let label = match group.len() {
+                1 => fault.kind.to_string(),
+                count => format!("{count} faults"),
+            };
             let corners = [(fault.start_s, 0.0), (fault.end_s, max_value)];
             chart.draw_series([Rectangle::new(corners, RED.mix(0.1).filled())])?;
-            chart.draw_series([Text::new(
-                fault.kind.to_string(),
-                (fault.start_s, max_value * level),
-                FONT,
-            )])?;
+            chart.draw_series([Text::new(label, (fault.start_s, max_value * level), FONT)])?;
         }
         if let Some(limit) = self.limit {
             chart.draw_series(DashedLineSeries::new(
