@@ -373,6 +373,101 @@ Latency, throughput and the 2 s of a pool's failover; prices and fee order; read
 without stake; clock faults; a trusted checkpoint; and proofs after a restart of the chain. The twins run honest code, so they withhold no certificate on purpose. They started cool-downs, but never reached the exemption, which only
 its model check and node tests cover. Nobody forged a proof with stolen keys, and the verifier was only read.
 
+## Eighth pass: the final code
+
+Another model that wrote none of the node added `cool_down.py`, `prices.py`, `proxies.py`, `anchors.py` and `restart_quorum.py`, and ran every script but `power_loss.py` on 4ca5ec7b.
+The runs that repeat a phase, and one run of the twins, include the fix of finding 33.
+Most runs had 8 processes and k = 2, and five of them shared 8 to 11 cores with the scripts of earlier bugs, at a load average of 30 to 115. So no figure here is a benchmark.
+The clients saw 198,000 of their chained payments confirmed, and got 2.4 million answers of 200.
+
+**No admitted or confirmed transaction was lost, moved or undone.** One interface gave a wrong answer (finding 33), and four other checks failed (34 to 37). The worst that remains is 37.
+
+### Promises and verdicts
+
+| Promise | Check | Verdict |
+|---|---|---|
+| 1, 3: a confirmed transaction keeps its position; one order and one state hash | All 21 phases of `run.py`: crash loops, pauses, partitions, equivocation, and empty, old, corrupt and failing disks | Held |
+| 1: a confirmed transaction is k deep | The `depth` of each final status | **Broken for 1 s: finding 35** |
+| 1: under 50% of stake cannot undo a confirmed block | Twins with 49.9%, on both sides of a moving partition, from old disks and signing records, with epochs of 30 or 50 s | Held at 484 heights, and at 1,119 on df4c3693. The control with 50% confirmed two chains within a minute |
+| Under 75% of stake cannot restart the chain | 74.9% signs; five forged files go to a pool with its store and with an empty disk | Held. `install` refuses what it can verify. After the others the node answers only 503, and no store was discarded. The control with 75.0% undid the blocks |
+| A restart by 75% works, also after a reset under 7a509e5 | `restart.py` | Held |
+| 2: 75% of stake per EB, and one body per announcement | The listed signers of each committed EB; two equivocating pools | Held |
+| 4: convergence within 60 s | After every phase | Held: at most 14.3 s, and 22.3 s in the upgrade. At 2,000 tx/s, 23 s after a pause of 200 s, but **103 s** after 100 s with inline datums, a known issue |
+| 5: refused or pending, with a status | The record | Held, but **admissions can wait for many minutes: finding 37** |
+| Ogmios, Kupo, Blockfrost, pinned pages, both feeds and subscriptions agree with one chain | The model ledger | Held, apart from two answers that the model could not check (see below) |
+| The pending feed reports a parent before its child | Each connection's events | **Broken: finding 33**, fixed |
+| A confirmed transaction has a proof, and no altered one passes | `surge verify` | Held for 1,060 proofs |
+| A gateway pool acts as one node | `gateway_pool.py` | Held, with 23,709 admissions |
+| A node starts from a checkpoint behind peers that all prune | Relays under load: from the genesis, from recent and old checkpoints, with five kills, and after a pause of two epochs. A pool then had to vote | Held: ready after 3 to 11 s, and right from the first answer. With 200,000 outputs, 15 s |
+| A node with a wrong checkpoint answers nothing, and says why | Four wrong checkpoints | It answered nothing. **The cause is wrong in one: finding 34** |
+| One crash in a partition does not stop confirmation | `cool_down.py`, and the script of that bug | **No longer promised.** On df4c3693 the first crash was exempt, and the second began a cool-down. f8451660 removed the [exemption](cool-down-exemption.md), so the first stops confirmation for three hours |
+| A cool-down undoes nothing, survives a lost disk and leaves nodes ready | `cool_down.py` | Held |
+| An unpaid fee moves no price | Cut-off nodes admitted 1,800 transactions at 70 times the minimum fee, whose roots lost a conflict | Held. No price at a block of the final chain moved |
+| Nodes with one tip have one price | Every node's `/v1/fees` in a fee war | **Broken: finding 36** |
+| A named proxy passes its clients' addresses, and no header evades or steals a limit or shows the operator's routes | Forged, repeated and chained headers, IPv6, untrusted senders and a reload | Held. The script plays the proxy; `tests/clients` runs nginx |
+| A chain survives a loaded rolling upgrade from 7a509e5, version 5 and a gap | `upgrade.py` | Held |
+
+### Findings
+
+| # | Finding | Outcome |
+|---|---|---|
+| 33 | In `cpu_shortage`, after a rollback, the pending feed reported two children before their parents, which had moved to an EB whose bundle the node lacked | Fixed in a86af6af, with a test. The feed's order held in two repeats on that code |
+| 34 | Behind pruned peers, a node with a wrong recent `trusted_checkpoint` reported only `catching_up`, and downloaded a snapshot every 9 s | It now reports `history_conflict`. Without `committees` it reports `blocks_unavailable`, and only its log names the checkpoint, so `anchors.py` fails |
+| 35 | After a partition, a node's executed tip fell back to its confirmed block while it switched forks. For 1 s, a confirmed transaction had `depth` 1. Its status and position were right | Open. It needs a switch of forks about k deep, and was seen in one run |
+| 36 | At one tip, prices differed at 2 of 16 and at 23 of 44 priced blocks. A node that has restarted recommends no surplus for up to 10 s, because it compares the few blocks that it has executed with the capacity of a whole period. Near that threshold other nodes also differ between zero and the price, and otherwise mostly by 2% | Open, so `prices.py` fails. Prices are advisory |
+| 37 | After a fee war on 2 Mb/s links, admitted transactions wait for minutes, although admission allows 40 s | Open; see below |
+
+Six fee wars ran on the final code, and two of them missed the check's limit of 180 s. In one, a payment waited 257 s. The other ran on a quiet host, where the closed-loop clients send more.
+There the oldest payments were still queued after 480 s, each node's pending count kept growing to between 4,000 and 11,000, and nodes mostly answered 200. Two equivocating pools and restarts of all nodes followed.
+The queues drained only once the load had stopped, which took over 180 s more, and every admission then became final.
+
+Two pairs of runs, side by side with df4c3693, passed that check and showed no regression: in one pair the longest waits were 181 s, and 188 s on the older code. The other pair's metrics suggest the cause, on both builds.
+The war stops certification for 80 to 100 s. Nodes take that for an outage, predict no wait, and admit into a backlog that only spare capacity drains. That was not traced in the runs that failed.
+
+Two checks of `pruning` failed without a wrong answer that could be shown:
+
+- The node on the empty disk converged in 14 s, but its backfill from the only peer with the history took about 200 s. Its client got the documented 503 meanwhile, and missed the limit of 180 s.
+- One balance matched no known block. The node's tip was then a block of its own, which was orphaned before a follower saw it. The value lies between those of that block's parent and its sibling.
+  The longest fee war had such an answer too, also at a tip that no follower saw. Neither value can be verified.
+
+### The scripts of earlier bugs
+
+Of the 98, 84 pass, two fail as on 7a509e5 (the cool-down, and convergence with inline datums), and twelve end in their set-up. In each of those the script's assumption is outdated:
+
+| Scripts | Assumption | With an adapted set-up |
+|---|---|---|
+| 4 | The command `reset-signing-record` | Pass with `surge restart` |
+| 2 | A node admits a registration whose pending parent has registered the same key. It now answers 400 | Pass with a rival registration and a gap of 15 s |
+| 4 | A transaction stays pending for seconds. With the default gap, a block decides it first | Pass with a gap of 15 s |
+| 1 | A pool votes on a chain that is 100 days old, without a signing record and with changed keys | Passes after a restart of the chain |
+| 1 | A genesis may limit a body to less work than one transaction | None: the node refuses that genesis, which is the fix |
+
+Four that ended in their set-up in the seventh pass now pass unchanged: two had lacked builds of older releases, one its timing, and one the CPU for its load.
+One of those passes says nothing, because it calls `pool endorse-version`, which no longer exists. The script that restores damaged backups ran with more ports than its runner gives it, because it needs about a hundred.
+
+### Errors of the audit itself
+
+- The twins' control first confirmed nothing twice: rounded stakes left each side just under 75%. Stakes are now exact, and the run begins with a partition of 45 s.
+- The first forged restart files were refused only because they were malformed. The script now checks that they parse.
+- `proxies.py` expected a rate limit if a trusted proxy names no address. The node answers 400, which is safer, and the script now requires that.
+
+### Changed tests since df4c3693
+
+| Change | Verdict |
+|---|---|
+| Two tests of the cool-down's exemption are deleted, and two others now expect their failure | Weaker, as the promise is. A new test has the attack that the exemption allowed. The two known-issue tests under plain Praos went too; the rule is now the same under both |
+| A node that joins a gateway pool releases its earlier admissions | Stricter. The old test asserted that a restarted follower does not |
+| The link attacks run one seed instead of searching five | Stricter: the same limits, and the attacker must announce |
+| The test of an equivocating tip has more load, and dependency chains | Stricter |
+| The testbed's traders retry a cancellation until its order is in the chain | No limit changed, but this lowers the misses of exchange scenarios without a change to the node. Their figures are not comparable with earlier ones |
+| The sibling attacker drops elections of another nonce | As strict: those blocks were invalid |
+| The mempool's tests moved to its crate, and twelve tests were renamed | No assertion or number changed |
+
+### Not checked
+
+Latency and throughput; power loss; the SDKs; clock faults; relays in front of a producer; a lying peer during a start from a checkpoint; a checkpoint with the right block and wrong `committees`; and more than 200,000 outputs.
+The twins run honest code, so they withhold no certificate on purpose.
+
 ## Decisions in the checker
 
 **Objects, not a list of transactions.** `/v1/blocks/{height}/raw` lists transactions without
