@@ -417,9 +417,9 @@ The clients saw 198,000 of their chained payments confirmed, and got 2.4 million
 | 36 | At one tip, prices differed at 2 of 16 and at 23 of 44 priced blocks. A node that has restarted recommends no surplus for up to 10 s, because it compares the few blocks that it has executed with the capacity of a whole period. Near that threshold other nodes also differ between zero and the price, and otherwise mostly by 2% | Open, so `prices.py` fails. Prices are advisory |
 | 37 | After a fee war on 2 Mb/s links, admitted transactions wait for minutes, although admission allows 40 s | Open; see below |
 
-Six fee wars ran on the final code, and two of them missed the check's limit of 180 s. In one, a payment waited 257 s. The other ran on a quiet host, where the closed-loop clients send more.
+Five fee wars ran on the final code, and two of them missed the check's limit of 180 s. In one, a payment waited 257 s. The other ran on a quiet host, where the closed-loop clients send more.
 There the oldest payments were still queued after 480 s, each node's pending count kept growing to between 4,000 and 11,000, and nodes mostly answered 200. Two equivocating pools and restarts of all nodes followed.
-The queues drained only once the load had stopped, which took over 180 s more, and every admission then became final.
+The queues drained only once the load had stopped, which also missed its limit of 180 s. No node then had a pending transaction.
 
 Two pairs of runs, side by side with df4c3693, passed that check and showed no regression: in one pair the longest waits were 181 s, and 188 s on the older code. The other pair's metrics suggest the cause, on both builds.
 The war stops certification for 80 to 100 s. Nodes take that for an outage, predict no wait, and admit into a backlog that only spare capacity drains. That was not traced in the runs that failed.
