@@ -46,6 +46,9 @@ wait about 1 s, while the router reads the unconfirmed blocks.
 With queries, the target of 200 ms is missed: they leave a burst of messages only part of the four cores. The next steps are a cheaper query, and a lower
 priority for wallet queries, which needs a thread pool of their own. Writers cannot get a higher one, because validation must outrank them.
 
+One run at `08543969`, on another idle host with 32 cores, was slower: a p99 of 224 ms with sockets and 395 ms with queries, of which it answered 9,177 a second at 251 µs each. The versions did not alternate,
+so that may be the host or a regression.
+
 ## Wallet queries
 
 The same benchmark with `--socket-count 0 --phase-s 20`, one run each. Two nodes and the client shared three cores of a host with a load average of

@@ -3,10 +3,10 @@
 
 use minicbor::{Decode, Encode};
 use surge_consensus::{AppliedBlock, ChainSummary, CheckpointCertificate};
+use surge_core::{Admission, AdmissionStatus, TransactionLocation};
 use surge_crypto::codec;
 use surge_fuzz::{FIXTURE, read_output, write_corpus};
 use surge_ledger::{Output, OutputReference};
-use surge_core::{Admission, AdmissionStatus, TransactionLocation};
 use surge_storage::BlockRecord;
 
 /// Decodes `input`, and checks that the encoding of the result is stable.
